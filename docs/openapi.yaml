@@ -639,7 +639,7 @@ components:
       allOf: [{ $ref: "#/components/schemas/ProgressStatus" }]
       required: [actions, yes_votes, no_votes]
       properties:
-        actions: { type: array, items: { type: object, description: "Has one of add, remove, replace, set_parameter and set_protocol_version" } }
+        actions: { type: array, items: { type: [object, string], description: "Has one of add, remove, replace, set_parameter and set_protocol_version, or is the string ignore_churn_limit" } }
         yes_votes: { type: array, items: { $ref: "#/components/schemas/Count" } }
         no_votes: { type: array, items: { $ref: "#/components/schemas/Count" } }
     RequestStatus:

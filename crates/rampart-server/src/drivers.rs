@@ -4,7 +4,7 @@ use crate::clock::CpuWaitMeter;
 use crate::health::StallDetector;
 use crate::idle_thread::IdleThreads;
 use crate::mailbox::Mailbox;
-use crate::network::{Network, QueuedInput};
+use crate::network::{LinkSettings, Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
 use crate::prover::IdleProver;
 use crate::{ConsensusMachine, LedgerMachine, ServerHandle, read_clock};
@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rampart_core::consensus::{BusyTime, ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{HaltReason, JobKind, LedgerInput, LedgerJob, LedgerOutput};
+use rampart_core::link::PeerDirectory;
 use rampart_core::protocol::{LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
-use rampart_types::ServerSet;
+use rampart_types::{Federation, ServerSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
@@ -245,10 +246,9 @@ impl Drivers {
                     }
                     LedgerOutput::Job(job) => self.spawn_ledger_job(job),
                     LedgerOutput::Served(block) => self.handle.publish_block(block),
-                    LedgerOutput::Control(state) => {
-                        self.update_addresses(&state);
-                        self.handle.publish_control_state(state)
-                    }
+                    LedgerOutput::Control(state) => self.handle.publish_control_state(state),
+                    LedgerOutput::Chain(chain) => self.handle.publish_chain(chain),
+                    LedgerOutput::Peers(directory) => self.update_peers(directory),
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
                     LedgerOutput::Halted(reason) => self.handle_ledger_halt(reason),
                 }
@@ -263,19 +263,21 @@ impl Drivers {
         }
     }
 
-    /// Gives the announced addresses in `state` to the diallers.
-    fn update_addresses(&self, state: &rampart_core::ledger::control::ControlState) {
-        let Some(network) = &self.network else { return };
-        let (federation, mut directory) =
-            (self.handle.get_federation(), (*self.handle.0.peers.get_directory()).clone());
-        let mut peers = directory.get_entries().to_vec();
-        for peer in &mut peers {
-            peer.address =
-                state.get_announcement(&peer.identity_keys[0]).and_then(|it| it.address.clone());
+    /// Gives the links their peers, and the settings for that number of members.
+    fn update_peers(&self, directory: Arc<PeerDirectory>) {
+        let committee = directory.get_members().get_committee();
+        let federation =
+            Federation { committee, ..Federation::clone(self.handle.get_federation()) };
+        let config = self.handle.get_config().build_consensus_config(committee);
+        self.get_network().set_peers(directory, LinkSettings::new(&federation, &config));
+        self.update_identity_keys();
+    }
+
+    /// Makes later handshakes use the identity keys that this server holds now.
+    pub fn update_identity_keys(&self) {
+        if let Some(keyring) = &self.handle.0.keyring {
+            self.get_network().set_identity_seeds(&keyring.list_identity_seeds());
         }
-        directory.replace_peers(peers, federation.committee.get_size());
-        let config = self.handle.get_config().build_consensus_config(federation.committee);
-        network.set_peers(directory.into(), crate::network::LinkSettings::new(federation, &config));
     }
 
     fn spawn_ledger_job(&self, job: LedgerJob) {

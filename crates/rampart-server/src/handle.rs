@@ -1,11 +1,13 @@
 //! What the API sees of a running server.
 
+mod membership;
+
 use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::network::{Inboxes, PeerStatus, PeerTable};
 use crate::pool::{Priority, WorkerPool};
 use crate::upstream::Upstreams;
-use crate::{Config, read_clock};
+use crate::{Config, HomeKeyring, read_clock};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
@@ -15,8 +17,11 @@ use rampart_core::link::PeerDirectory;
 use rampart_core::protocol::{Commit, Equivocation};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
-use rampart_types::api::{Label, PeerCounts, Role, ServerState};
-use rampart_types::{Batch, CommitCertificate, CommitIndex, Federation, Parameters, VerifiedEvent};
+use rampart_types::api::{Label, PeerCounts, ServerState};
+use rampart_types::{
+    Batch, CommitCertificate, CommitIndex, Configuration, ConfigurationChain, Federation,
+    Parameters, VerifiedEvent,
+};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, broadcast, watch};
@@ -60,6 +65,8 @@ pub(crate) struct SharedState {
     pub context: Context,
     pub config: Config,
     pub log_reader: LogReader,
+    /// `None` on a mirror.
+    pub keyring: Option<Arc<HomeKeyring>>,
     pub peers: Arc<PeerTable>,
     pub upstreams: Upstreams,
     pub metrics: Metrics,
@@ -70,6 +77,9 @@ pub(crate) struct SharedState {
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
     control_state: Mutex<Option<Arc<ControlState>>>,
+    chain: Mutex<Arc<ConfigurationChain>>,
+    /// The later one of those of `control_state` and `chain`, with this server's index in it.
+    configuration: Mutex<(Arc<Configuration>, Option<rampart_types::ServerIndex>)>,
     /// Those of the configuration of `control_state`.
     parameters: Mutex<Parameters>,
     /// Notified when consensus has started the DAG of another configuration.
@@ -87,6 +97,7 @@ pub struct ServerHandle(pub(crate) Arc<SharedState>);
 impl ServerHandle {
     pub(crate) fn new(
         context: Context,
+        keyring: Option<Arc<HomeKeyring>>,
         config: Config,
         log_reader: LogReader,
         health: Health,
@@ -109,6 +120,18 @@ impl ServerHandle {
                 ledger_status: Mutex::default(),
                 health,
                 control_state: Mutex::default(),
+                chain: Mutex::new(
+                    ConfigurationChain::new(
+                        context.federation.configuration.clone(),
+                        context.verifier.clone(),
+                    )
+                    .into(),
+                ),
+                configuration: Mutex::new((
+                    context.federation.configuration.clone().into(),
+                    context.is_member().then_some(context.own_index),
+                )),
+                keyring,
                 parameters: Mutex::new(context.federation.parameters.clone()),
                 dag_replaced: Notify::new(),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
@@ -127,19 +150,9 @@ impl ServerHandle {
         &self.0.context
     }
 
-    /// Returns what this server does for the federation.
-    pub fn get_role(&self) -> Role {
-        if self.0.context.is_member() { Role::Member } else { Role::Mirror }
-    }
-
-    /// Returns this server's index among the members, if it is one.
-    pub fn get_member_index(&self) -> Option<rampart_types::ServerIndex> {
-        self.0.context.is_member().then_some(self.0.context.own_index)
-    }
-
     /// Returns whether HTTP upstreams replace consensus and the peer links (M11).
     pub fn uses_upstreams(&self) -> bool {
-        !self.0.context.is_member() && !self.0.config.upstreams.is_empty()
+        self.0.keyring.is_none()
     }
 
     /// Returns the number of peers, or of upstreams, that have recently sent data.
@@ -147,11 +160,14 @@ impl ServerHandle {
         if self.uses_upstreams() {
             return self.0.upstreams.table.lock().count_upstreams();
         }
-        let committee = self.get_federation().committee;
+        let (committee, own_count) = (
+            self.get_configuration().get_committee(),
+            usize::from(self.get_member_index().is_some()),
+        );
         PeerCounts {
             connected_count: self.0.peers.get_responsive_count(),
-            total_count: committee.get_size() - 1,
-            required_count: committee.get_quorum() - 1,
+            total_count: committee.get_size() - own_count,
+            required_count: committee.get_quorum() - own_count,
         }
     }
 
@@ -237,7 +253,7 @@ impl ServerHandle {
 
     /// Returns the proof that excludes this server, while its exclusion lasts.
     pub(crate) fn find_own_exclusion(&self) -> Option<Equivocation> {
-        let (status, own_index) = (self.0.consensus_status.lock(), self.get_context().own_index);
+        let (own_index, status) = (self.get_member_index()?, self.0.consensus_status.lock());
         let proof = status.equivocations.iter().find(|it| it.first.author == own_index);
         proof.filter(|it| it.excluded_until > status.round).cloned()
     }
@@ -314,11 +330,13 @@ impl ServerHandle {
     pub(crate) fn publish_control_state(&self, state: Arc<ControlState>) {
         *self.0.parameters.lock() = state.build_parameters();
         *self.0.control_state.lock() = Some(state);
+        self.update_configuration();
     }
 
     /// Returns the links to all other servers, in index order.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
-        self.0.peers.list_statuses().filter(|peer| peer.index != self.0.context.own_index).collect()
+        let own_index = self.get_member_index();
+        self.0.peers.list_statuses().filter(|peer| Some(peer.index) != own_index).collect()
     }
 
     /// Lets `register` add metrics. Their names get the prefix `rampart_`.

@@ -9,14 +9,18 @@
 //! | `epoch.json` | [`EpochState`], after a resume |
 //! | `erased.json` | the bodies that the operator has erased |
 //! | `stamp.json` | the generation that `data/` has reached |
-//! | `keys/server.json` | secret keys, readable by the owner only |
+//! | `configurations.json` | the chain, after a change |
+//! | `keys/` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
 mod erased;
+mod keyring;
 mod migration;
 
 pub(crate) use erased::ErasureWatcher;
 mod mirror;
+
+pub use keyring::{HomeKeyring, MemberKeys};
 
 use crate::{Config, EpochState, RollbackDetector, data_owner, files};
 use anyhow::{Context as _, Result, ensure};
@@ -142,10 +146,10 @@ impl Home {
     }
 
     /// Locks `data/`, and does what must precede every write to it.
-    fn lock_data(&self, federation: &Federation, secrets: &ServerSecrets) -> Result<Arc<FileDisk>> {
+    fn lock_data(&self, federation: &Federation, keys: &MemberKeys) -> Result<Arc<FileDisk>> {
         let disk = FileDisk::open(&self.get_data_directory())?;
-        let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
-        data_owner::check_owner(&disk, federation, own_index)?;
+
+        data_owner::check_owner(&disk, federation, keys.member_id)?;
         RollbackDetector::write_first_stamp(self)?;
         Ok(Arc::new(disk))
     }
@@ -154,15 +158,15 @@ impl Home {
     pub fn open_storage(
         &self,
         federation: &Federation,
-        secrets: &ServerSecrets,
+        keys: impl Into<MemberKeys>,
         config: &Config,
     ) -> Result<Storage> {
+        let keys = keys.into();
         let (path, accounts) = (self.get_data_directory(), self.open_accounts(federation)?);
         let context = || format!("cannot open the data directory {}", path.display());
-        let disk = self.lock_data(federation, secrets).with_context(context)?;
-        let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
-        let (is_used, server) =
-            (path.join("format").exists(), derive_identity(federation, secrets)?);
+        let disk = self.lock_data(federation, &keys).with_context(context)?;
+
+        let (is_used, server) = (path.join("format").exists(), derive_identity(federation, &keys));
         let log_progress = migration::create_progress_logger();
         self.complete_migration(disk.clone(), federation, server, &log_progress)
             .with_context(context)?;
@@ -182,7 +186,7 @@ impl Home {
         storage.maintenance.set_erased_events(self.read_erased_events()?).with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {
-            data_owner::write_owner(&path, &federation, own_index);
+            data_owner::write_owner(&path, &federation, keys.member_id);
         }
         Ok(storage)
     }
@@ -191,10 +195,10 @@ impl Home {
     pub fn open_server_storage(
         &self,
         federation: &Federation,
-        secrets: &ServerSecrets,
+        keys: impl Into<MemberKeys>,
         config: &Config,
     ) -> Result<Storage> {
-        let mut storage = self.open_storage(federation, secrets, config)?;
+        let mut storage = self.open_storage(federation, keys, config)?;
         if self.read_epoch_state(federation.id)?.followed_epoch.is_some() {
             // The signatures in the records are invalid in the followed epoch.
             storage.wal_contents = Default::default();
@@ -254,10 +258,15 @@ impl Home {
     }
 }
 
-fn derive_identity(federation: &Federation, secrets: &ServerSecrets) -> Result<ServerIdentity> {
-    let own_index = crate::server::create_signer(federation, secrets)?.get_server_index();
-    let seed = Digest::compute_sha256(&[b"rampart/storage/v1", secrets.get_identity_seed()]).0;
-    Ok(ServerIdentity { seed, member_id: own_index.0.into() })
+fn derive_identity(federation: &Federation, keys: &MemberKeys) -> ServerIdentity {
+    let seed = Digest::compute_sha256(&[b"rampart/storage/v1", keys.secrets.get_identity_seed()]).0;
+    // The top bit keeps a later member's number apart from the founders' indexes.
+    let number = u32::from_le_bytes(keys.member_id.0.as_chunks().0[0]) | 1 << 31;
+    ServerIdentity {
+        seed,
+        member_id: data_owner::find_founder(federation, keys.member_id)
+            .map_or(number, |it| it.0.into()),
+    }
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {

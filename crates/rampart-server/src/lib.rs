@@ -32,11 +32,11 @@ pub use config::*;
 pub use epoch_state::{EpochState, PlanSummary};
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
-pub use home::Home;
+pub use home::{Home, HomeKeyring, MemberKeys};
 pub use network::{PeerMismatch, PeerStatus};
 pub use prover::measure_chain_speed;
 pub use rollback_detector::{Doubt, RollbackDetector, STAMP_FILE_NAME, Stamp};
-pub use server::{build_context, run_server};
+pub use server::run_server;
 pub use version::{PEER_PROTOCOL_VERSION, get_version};
 
 /// Returns a secret seed from the operating system.

@@ -1,5 +1,6 @@
 //! Starts and stops one server.
 
+mod membership;
 mod mirror;
 
 use crate::api::{ApiListeners, bind_unix_listener, build_stream_runtime};
@@ -9,19 +10,19 @@ use crate::logging::LogOutput;
 use crate::network::{LinkSettings, Network, NetworkSetup};
 use crate::rollback_detector::{RollbackDetector, StampRenewer};
 use crate::{
-    Config, ConsensusMachine, Extensions, Home, LedgerMachine, MachineWrapper, ServerHandle,
-    generate_seed, get_version, read_clock, supervision,
+    Config, ConsensusMachine, Extensions, Home, HomeKeyring, LedgerMachine, MachineWrapper,
+    ServerHandle, generate_seed, get_version, read_clock, supervision,
 };
 use anyhow::{Context as _, Result, anyhow};
-use futures::future::join5;
+use futures::future::{join, join5};
 use rampart_core::Context;
 use rampart_core::consensus::{ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusSetup};
 use rampart_core::ledger::{
-    AccountRules, Application, HaltReason, Ledger, LedgerConfig, LedgerStore,
+    AccountRules, Application, HaltReason, Keyring, Ledger, LedgerConfig, LedgerStore,
 };
 use rampart_storage::{LogMaintenance, LogStore, Storage};
-use rampart_types::crypto::{FederationVerifier, ServerSecrets, ServerSigner, SignatureBackend};
-use rampart_types::{Digest, Federation};
+
+use rampart_types::{Digest, Transition};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::{pin::pin, sync::Arc, thread::JoinHandle, time::Duration};
@@ -81,7 +82,8 @@ pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
 /// What a server reads from its home before it listens.
 struct OpenedHome {
     context: Context,
-    secrets: ServerSecrets,
+    keyring: Arc<HomeKeyring>,
+    known_transitions: Vec<Transition>,
     storage: Storage,
     detector: RollbackDetector,
     api_descriptor_count: usize,
@@ -89,7 +91,7 @@ struct OpenedHome {
 
 async fn serve_until_signal(
     home: &Home,
-    config: Config,
+    mut config: Config,
     mut extensions: Extensions,
     log_output: &LogOutput,
     stream_runtime: tokio::runtime::Handle,
@@ -99,19 +101,29 @@ async fn serve_until_signal(
         let (home, config) = (home.clone(), config.clone());
         move || open_home(&home, &config)
     });
-    let OpenedHome { mut context, secrets, storage, detector, api_descriptor_count } = tokio::select! {
+    let OpenedHome {
+        mut context,
+        keyring,
+        known_transitions,
+        storage,
+        detector,
+        api_descriptor_count,
+    } = tokio::select! {
         result = opening => result??,
         () = &mut stop_signal => return Ok(()),
     };
-    if let Some(wrap_context) = &mut extensions.wrap_context {
+    if config.peers.is_empty() {
+        let bound = config.compute_freshness_bound(context.federation.committee.get_size());
+        config.freshness_bound_ms = Some(bound.as_millis() as u64);
+    }
+    if let Some(wrap_context) = extensions.wrap_context.as_mut().filter(|_| context.is_member()) {
         context = wrap_context(context);
     }
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
     let api_listeners = bind_api_listeners(&config).await?;
     tracing::info!(
         version = get_version(),
-        server_index = context.own_index.0,
-        server_count = context.federation.committee.get_size(),
+        member_id = %keyring.get_member_id(),
         federation_id = %context.federation.id,
         position = storage.log_reader.get_log_size().0,
         peer_address = %config.peer_listen_address,
@@ -120,32 +132,37 @@ async fn serve_until_signal(
     );
 
     let health = Health::new(log_output.stall_detector.clone());
-    let handle = ServerHandle::new(context, config, storage.log_reader.clone(), health)?;
-    let signer = ServerSigner::new(handle.get_federation(), &secrets)?;
+    let handle = ServerHandle::new(
+        context,
+        Some(keyring.clone()),
+        config,
+        storage.log_reader.clone(),
+        health,
+    )?;
+
     let is_disk_copy = !detector.is_confirmed();
     let renewer = StampRenewer::new(detector, handle.clone());
     let (drivers, threads) = start_threads(
         home.clone(),
         &handle,
-        secrets,
+        (&keyring, known_transitions),
         storage,
         is_disk_copy,
         peer_listener,
         extensions,
     )?;
     let result = tokio::select! {
-        result = crate::api::serve(api_listeners, handle.clone(), Some(signer), home.clone(), api_descriptor_count, stream_runtime) => {
-            result.context("the API has failed")
-        }
-        _ = join5(
-            renewer.clone().renew_regularly(),
-            crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
-            monitor_health(handle.clone()),
-            monitor_disk_space(handle.clone(), home.get_data_directory()),
-            supervision::notify_systemd(handle.clone(), home.get_data_directory()),
-        ) => unreachable!("the monitors never return"),
-        () = stop_signal => Ok(()),
-    };
+            result = crate::api::serve(api_listeners, handle.clone(),  home.clone(), api_descriptor_count, stream_runtime) => {
+                result.context("the API has failed").map(|()| None) }
+    epoch = membership::wait_for_later_epoch(&handle) => Ok(Some(epoch)),
+            _ = join5(
+                join(renewer.clone().renew_regularly(), membership::maintain_home(handle.clone(), home.clone(), drivers.clone())),
+                crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
+                monitor_health(handle.clone()),
+                monitor_disk_space(handle.clone(), home.get_data_directory()),
+                supervision::notify_systemd(handle.clone(), home.get_data_directory()),
+            ) => unreachable!("the monitors never return"),
+            () = stop_signal => Ok(None), };
     let renew_stamps = renewer.prepare_last_renewal();
     drivers.stop();
     // A panic has aborted the process or, with unwinding, was caught by `spawn_thread`.
@@ -156,7 +173,7 @@ async fn serve_until_signal(
     if timeout(STOP_TIMEOUT, joining).await.is_err() {
         tracing::warn!("a thread is still blocked after {STOP_TIMEOUT:?}; stopping without it");
     }
-    result
+    result?.map_or(Ok(()), |epoch| mirror::restart_in_epoch(home, &handle, epoch, log_output))
 }
 
 fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
@@ -166,49 +183,40 @@ fn open_home(home: &Home, config: &Config) -> Result<OpenedHome> {
         home.get_genesis_path().display()
     );
     let federation = Arc::new(home.read_federation()?);
-    config
-        .validate_peer_count(federation.committee)
-        .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
-    let api_descriptor_count = raise_descriptor_limit(config)?;
-    let secrets = home.read_secrets()?;
-    let context = build_context(federation.clone(), &secrets, config.select_signature_backend()?)?;
-    let storage = home.open_server_storage(&federation, &secrets, config)?;
+    let keys = home.read_member_keys()?;
+    // The founders dial a server that joins later, and the log has the addresses of all others.
+    if !config.peers.is_empty()
+        || crate::data_owner::find_founder(&federation, keys.member_id).is_some()
+    {
+        config
+            .validate_peer_count(federation.committee)
+            .with_context(|| format!("{} is invalid", home.get_config_path().display()))?;
+    }
+    let known_transitions = home.read_chain()?;
+    let changes =
+        known_transitions.iter().map(|it| &it.change).filter(|it| it.dealings_digest.is_some());
+    let member_count = changes.fold(federation.committee.get_size(), |count, it| {
+        (count + it.members.len()).saturating_sub(it.removed_members.len())
+    });
+    let api_descriptor_count =
+        raise_descriptor_limit(member_count.min(rampart_types::MAX_SERVER_COUNT))?;
+    let keyring = Arc::new(HomeKeyring::open(home, config.select_signature_backend()?)?);
+    let context = keyring.build_first_context(federation.clone())?;
+    let storage = home.open_server_storage(&federation, keys, config)?;
     let detector = RollbackDetector::open(home);
     if let Some(doubt) = detector.get_doubt() {
         tracing::warn!("data/ is unconfirmed, because {doubt}");
     }
-    Ok(OpenedHome { context, secrets, storage, detector, api_descriptor_count })
-}
-
-pub(crate) fn create_signer(
-    federation: &Federation,
-    secrets: &ServerSecrets,
-) -> Result<ServerSigner> {
-    ServerSigner::new(federation, secrets)
-        .context("keys/server.json does not belong to genesis.json")
-}
-
-/// Returns the index, signer and verifier of the member that has `secrets`.
-pub fn build_context(
-    federation: Arc<Federation>,
-    secrets: &ServerSecrets,
-    signature_backend: SignatureBackend,
-) -> Result<Context> {
-    let signer = create_signer(&federation, secrets)?;
-    let verifier = FederationVerifier::new(federation.clone())
-        .context("genesis.json is invalid")?
-        .with_signature_backend(signature_backend);
-    let own_index = signer.get_server_index();
-    Ok(Context { federation, own_index, signer: Arc::new(signer), verifier: Arc::new(verifier) })
+    Ok(OpenedHome { context, keyring, known_transitions, storage, detector, api_descriptor_count })
 }
 
 /// Returns the number of descriptors that files and peers leave for clients.
-fn raise_descriptor_limit(config: &Config) -> Result<usize> {
+fn raise_descriptor_limit(peer_count: usize) -> Result<usize> {
     let limit = getrlimit(Resource::Nofile);
     // A failure matters only if the limit stays too low, which is checked next.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved_count = RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * config.peers.len();
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * peer_count;
     let required_count = reserved_count + crate::api::MIN_DESCRIPTOR_COUNT;
     anyhow::ensure!(
         limit >= required_count,
@@ -246,7 +254,7 @@ fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {
 fn start_threads(
     home: Home,
     handle: &ServerHandle,
-    secrets: ServerSecrets,
+    (keyring, known_transitions): (&HomeKeyring, Vec<Transition>),
     storage: Storage,
     is_disk_copy: bool,
     peer_listener: TcpListener,
@@ -257,8 +265,8 @@ fn start_threads(
     let config = handle.get_config().build_consensus_config(context.federation.committee);
     let setup = NetworkSetup {
         federation: context.federation.clone(),
-        own_id: context.federation.get_member(context.own_index).id,
-        identity_seeds: vec![*secrets.get_identity_seed()],
+        own_id: keyring.get_member_id(),
+        identity_seeds: keyring.list_identity_seeds(),
         addresses: handle.get_config().peers.clone(),
         settings: LinkSettings::new(&context.federation, &config),
         peers: handle.0.peers.clone(),
@@ -275,23 +283,22 @@ fn start_threads(
     let Extensions { application, mut wrap_context, mut wrap_consensus, wrap_ledger, .. } =
         extensions;
     let setup = ConsensusSetup {
-        federation: context.federation.clone(),
+        context: context.clone(),
         config: config.clone(),
         wal: wal_contents,
         head: log_store.get_head(),
         is_disk_copy,
     };
-    let signature_backend = handle.get_config().select_signature_backend()?;
-    let (first_context, process_seed) = (context.clone(), generate_seed()?);
+    let (server_config, process_seed) = (handle.get_config().clone(), generate_seed()?);
     let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
-        let ConsensusSetup { federation, config, wal, head, is_disk_copy } = setup;
-        let number = federation.configuration.number.0;
-        let context = if number == 0 {
-            Context { federation, ..first_context.clone() }
-        } else {
-            let context = build_context(federation, &secrets, signature_backend)
-                .expect("a switch keeps all server keys");
-            wrap_context.iter_mut().fold(context, |context, wrap| wrap(context))
+        let ConsensusSetup { mut context, config, wal, head, is_disk_copy } = setup;
+        let number = context.federation.configuration.number.0;
+        if let Some(wrap) = wrap_context.as_mut().filter(|_| number > 0) {
+            context = wrap(context);
+        }
+        let config = ConsensusConfig {
+            recovery_grace_period: config.recovery_grace_period,
+            ..server_config.build_consensus_config(context.federation.committee)
         };
         let seed = Digest::compute_sha256(&[&process_seed, &number.to_le_bytes()]).0;
         let mut consensus = Consensus::new(context.clone(), config.clone(), wal, head, seed, now);
@@ -308,8 +315,15 @@ fn start_threads(
         drivers.run_consensus(Box::new(machine));
         Ok(())
     };
-    let ledger_thread =
-        start_ledger(&drivers, handle, home, log_store, maintenance, application, wrap_ledger)?;
+    let ledger_thread = start_ledger(
+        &drivers,
+        handle,
+        home,
+        (log_store, known_transitions),
+        maintenance,
+        application,
+        wrap_ledger,
+    )?;
     let threads = vec![
         drivers.spawn_thread("network", |_| {
             run_network().map_err(|error| anyhow!("cannot poll peer links: {error}"))
@@ -326,7 +340,7 @@ fn start_ledger(
     drivers: &Arc<Drivers>,
     handle: &ServerHandle,
     home: Home,
-    log_store: LogStore,
+    (log_store, known_transitions): (LogStore, Vec<Transition>),
     maintenance: LogMaintenance,
     application: Option<Box<dyn Application>>,
     wrap_ledger: Option<MachineWrapper<LedgerMachine>>,
@@ -334,6 +348,8 @@ fn start_ledger(
     let context = handle.get_context().clone();
     let config = handle.get_config().build_consensus_config(context.federation.committee);
     let ledger_config = LedgerConfig {
+        keyring: handle.0.keyring.clone().map(|keyring| keyring as _),
+        known_transitions,
         upstream_count: handle.uses_upstreams().then(|| handle.get_config().upstreams.len()),
         ..build_ledger_config(handle.get_config(), &config)
     };
@@ -349,7 +365,7 @@ fn start_ledger(
             seed,
             read_clock(),
         )?);
-        if let Some(mut wrap) = wrap_ledger {
+        if let Some(mut wrap) = wrap_ledger.filter(|_| context.is_member()) {
             machine = wrap(machine, &context, &config);
         }
         drivers.run_ledger(machine);

@@ -12,11 +12,12 @@ use rampart_types::day_proof::{
 };
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, EntryError, Federation,
-    Position, Verdict,
+    CertifiedState, CommitIndex, Configuration, ControlSummary, Day, DayEnd, Digest, Entry,
+    EntryContent, EntryError, Federation, Position, Transition, Verdict,
 };
 use rayon::prelude::*;
 use std::iter::Peekable;
+use std::sync::Arc;
 
 /// The entry bytes that one thread decodes and verifies at a time.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -106,13 +107,14 @@ struct Replay<I: Iterator> {
     frontier: MerkleFrontier,
     /// The leaves after `frontier`, which are hashed together at the next state.
     leaf_hashes: Vec<Digest>,
-    committee_digest: Digest,
+    /// The configurations up to the executor's, each with the keys that sign its certificates.
+    configurations: Vec<Arc<Configuration>>,
     states: Peekable<I>,
     last_state: (CommitIndex, Position),
     /// States that match the log, and whose signatures are not verified yet.
-    matched_states: Vec<CertifiedState>,
+    matched_states: Vec<(CertifiedState, Arc<Configuration>)>,
     state_count: u64,
-    day_ends: Vec<DayEnd>,
+    day_ends: Vec<(DayEnd, Arc<Configuration>)>,
     dropped_body_count: u64,
     withheld_body_count: u64,
 }
@@ -125,7 +127,7 @@ impl Audit<'_> {
             executor: Executor::new(self.federation, application, hash_seed),
             frontier: MerkleFrontier::default(),
             leaf_hashes: Vec::new(),
-            committee_digest: self.federation.compute_committee_digest(),
+            configurations: vec![Arc::new(self.federation.configuration.clone())],
             states: self.log.iter_states().peekable(),
             last_state: Default::default(),
             matched_states: Vec::new(),
@@ -165,10 +167,8 @@ impl Audit<'_> {
             return Err(AuditError::DoubtfulEnd(cause.to_string()));
         }
         let control_state = replay.executor.get_control_state();
-        control_state
-            .get_activated_changes()
-            .iter()
-            .try_for_each(|it| self.verify_transition(it))?;
+        (control_state.get_activated_changes().iter().zip(&replay.configurations))
+            .try_for_each(|(it, signers)| self.verify_transition(it, signers))?;
         Ok(AuditReport {
             certificate_count: replay.state_count,
             entry_count: replay.frontier.get_size(),
@@ -249,51 +249,70 @@ impl Audit<'_> {
         Ok(())
     }
 
-    fn verify_states(&self, states: &[CertifiedState]) -> Result<(), AuditError> {
-        let error = states.par_iter().find_map_first(|CertifiedState { certificate, .. }| {
-            let result =
-                self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
-            Some(AuditError::CommitCertificate(certificate.checkpoint.commit_index, result.err()?))
-        });
+    fn verify_states(
+        &self,
+        states: &[(CertifiedState, Arc<Configuration>)],
+    ) -> Result<(), AuditError> {
+        let error =
+            states.par_iter().find_map_first(|(CertifiedState { certificate, .. }, signers)| {
+                let result = signers.verify_quorum(
+                    self.verifier,
+                    &certificate.to_statement(),
+                    &certificate.quorum,
+                );
+                Some(AuditError::CommitCertificate(
+                    certificate.checkpoint.commit_index,
+                    result.err()?,
+                ))
+            });
         error.map_or(Ok(()), Err)
     }
 
     /// Verifies the stored certificate of a transition. A server fetches one that is absent.
-    fn verify_transition(&self, activated: &ActivatedChange) -> Result<(), AuditError> {
+    fn verify_transition(
+        &self,
+        activated: &ActivatedChange,
+        signers: &Configuration,
+    ) -> Result<(), AuditError> {
         let position = activated.final_time.position;
-        let key = DayRecordKey::Transition(position);
+        let key = DayRecordKey::Transition(activated.change.number);
         if !self.log.has_day_record_file(key)? {
             return Ok(());
         }
         let root = self.log.read_subtree_hashes(std::slice::from_ref(&(0..position.0)))?[0];
-        let is_valid = |state: CertifiedState| {
-            let certificate = &state.certificate;
-            activated.is_final_state(&state, &root)
-                && self
-                    .verifier
-                    .verify_quorum(&certificate.to_statement(), &certificate.quorum)
+        let is_valid = |transition: Transition| {
+            let (certificate, next_digest) =
+                (&transition.certificate, activated.change.compute_digest(&signers.digest));
+            activated.matches_transition(&transition, &root)
+                && certificate.checkpoint.resume_digest
+                    == transition.digests.compute_transition_digest(&next_digest)
+                && signers
+                    .verify_quorum(self.verifier, &certificate.to_statement(), &certificate.quorum)
                     .is_ok()
         };
-        let state = self.log.read_day_record(key)?.and_then(|it| borsh::from_slice(&it).ok());
-        state.is_some_and(is_valid).then_some(()).ok_or(AuditError::InvalidTransition(position))
+        let transition = self.log.read_day_record(key)?.and_then(|it| borsh::from_slice(&it).ok());
+        transition
+            .is_some_and(is_valid)
+            .then_some(())
+            .ok_or(AuditError::InvalidTransition(position))
     }
 
     /// Returns the number of proofs that were not stored.
     fn verify_days(
         &self,
-        day_ends: &[DayEnd],
+        day_ends: &[(DayEnd, Arc<Configuration>)],
         control_state: &ControlState,
     ) -> Result<u64, AuditError> {
-        let results = day_ends.par_iter().enumerate().map(|(index, day_end)| {
+        let results = day_ends.par_iter().enumerate().map(|(index, (day_end, signers))| {
             let seed = match index.checked_sub(1) {
                 Some(previous) => {
-                    day_proof::compute_next_seed(&self.federation.id, &day_ends[previous])
+                    day_proof::compute_next_seed(&self.federation.id, &day_ends[previous].0)
                 }
                 None => day_proof::compute_first_seed(&self.federation.id),
             };
             let parameters = control_state
                 .find_day_parameters(self.federation.get_parameters(), day_end.certificate.day);
-            self.verify_day(day_end, seed, parameters.iterations).map(u64::from)
+            self.verify_day((day_end, signers), seed, parameters.iterations).map(u64::from)
         });
         results.collect::<Vec<_>>().into_iter().sum()
     }
@@ -301,12 +320,12 @@ impl Audit<'_> {
     /// Returns whether the proof had to be recomputed.
     fn verify_day(
         &self,
-        day_end: &DayEnd,
+        (day_end, signers): (&DayEnd, &Configuration),
         seed: Digest,
         iterations: u64,
     ) -> Result<bool, AuditError> {
         let (certificate, day) = (&day_end.certificate, day_end.certificate.day);
-        (self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum))
+        (signers.verify_quorum(self.verifier, &certificate.to_statement(), &certificate.quorum))
             .map_err(|error| AuditError::DayCertificate(day, error))?;
         let is_certified = |proof: &DayProof| {
             (proof.day, proof.seed, proof.compute_digest()) == (day, seed, certificate.proof_digest)
@@ -361,7 +380,10 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         let (event, actual) = match &entry.content {
             EntryContent::Event { event, verdict } => (event, *verdict),
             EntryContent::DayEnd(day_end) => {
-                self.day_ends.push(DayEnd::clone(day_end));
+                self.day_ends.push((
+                    DayEnd::clone(day_end),
+                    self.configurations[self.configurations.len() - 1].clone(),
+                ));
                 check_day(day_end.certificate.day)?;
                 self.executor.end_day(DayEnd::clone(day_end));
                 return Ok(());
@@ -397,6 +419,10 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
     /// Compares the stored states that end at the current position with the replay. Returns
     /// `false` if it has stopped at [`MAX_UNVERIFIED_STATE_COUNT`].
     fn match_states(&mut self) -> Result<bool, AuditError> {
+        let active = self.executor.get_control_state().get_configuration();
+        if self.configurations.len() == active.number.0 as usize {
+            self.configurations.push(Arc::new(active.clone()));
+        }
         let log_size = self.executor.get_log_size();
         let is_due = |state: &Result<CertifiedState, _>| {
             !state.as_ref().is_ok_and(|state| state.certificate.checkpoint.log_size > log_size)
@@ -404,12 +430,16 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         while let Some(state) = self.states.next_if(is_due).transpose()? {
             self.extend_frontier();
             let checkpoint = state.certificate.checkpoint;
+            let is_final = matches!(state.resume_state.control, ControlSummary::Final { .. });
+            let signers = self.configurations
+                [self.configurations.len().saturating_sub(1 + usize::from(is_final))]
+            .clone();
             let comparisons = [
                 ("commit_index", checkpoint.commit_index > self.last_state.0),
                 ("log_size", checkpoint.log_size == log_size),
                 ("log_root", checkpoint.log_root == self.frontier.compute_root()),
                 ("day", checkpoint.day == self.executor.get_day()),
-                ("committee_digest", checkpoint.committee_digest == self.committee_digest),
+                ("committee_digest", checkpoint.committee_digest == signers.committee_digest),
                 ("resume_digest", checkpoint.resume_digest == state.resume_state.compute_digest()),
                 ("control state", self.executor.get_control_state().is_certified_by(&state)),
             ];
@@ -421,7 +451,7 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
             }
             self.last_state = (checkpoint.commit_index, log_size);
             self.state_count += 1;
-            self.matched_states.push(state);
+            self.matched_states.push((state, signers));
             if self.matched_states.len() >= MAX_UNVERIFIED_STATE_COUNT {
                 return Ok(false);
             }

@@ -61,6 +61,17 @@ impl Application for AcceptAll {
 /// Accepts every client signature, and delegates all checks of server signatures.
 pub struct OpaqueVerifier(pub Arc<dyn Verifier>);
 
+impl rampart_types::crypto::QuorumVerifier for OpaqueVerifier {
+    fn verify_quorum_of_keys(
+        &self,
+        certificate_keys: &[&rampart_types::BlsPublicKey],
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        self.0.verify_quorum_of_keys(certificate_keys, statement, quorum)
+    }
+}
+
 impl Verifier for OpaqueVerifier {
     fn find_invalid_vertices(&self, vertices: &[&Vertex]) -> Vec<usize> {
         self.0.find_invalid_vertices(vertices)

@@ -6,7 +6,7 @@ use crate::{
 };
 
 /// The public keys of a configuration's coin: its polynomial in G2, evaluated at integers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct CoinKeys {
     /// The value at 0.
     pub public_key: BlsPublicKey,
@@ -65,6 +65,14 @@ impl Federation {
             configuration,
             coin_keys,
         })
+    }
+
+    /// Returns this federation and epoch in the activated `configuration`.
+    #[must_use]
+    pub fn select_configuration(&self, configuration: Configuration, coin_keys: CoinKeys) -> Self {
+        let federation = Self::with_configuration(self.genesis.clone(), configuration, coin_keys)
+            .expect("the control state has validated the parameters");
+        Self { epoch: self.epoch, suspended_until: self.suspended_until, ..federation }
     }
 
     /// Parses and validates the text of a genesis file.

@@ -1,7 +1,9 @@
 //! The records that control events carry (M2).
 
 use crate::crypto::ceremony::{Descriptor, Signed};
-use crate::{AccountKey, ConfigurationNumber, Digest, EventId, MemberId, ParameterValue, Seal};
+use crate::{
+    AccountKey, ConfigurationNumber, Digest, EventId, MemberId, ParameterValue, Seal, ServerSet,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub const MAX_ACTION_COUNT: usize = 480;
 /// The length of the longest DNS name with a port.
 pub const MAX_ADDRESS_BYTES: usize = 253 + ":65535".len();
+
+/// The size of each part of a dealing but the last. With its record, a part fits an event.
+pub const DEALING_PART_BYTES: usize = 16_000;
 
 /// The body of a control event. The Borsh tags are stored in the log, so append new variants.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,7 +31,8 @@ pub enum Record {
         action: RequestAction,
     },
     Announce(Announcement),
-    /// The signer can run the result of the pending change with this ID (M7).
+    /// The signer can run the result of the pending change with this ID (M7). For a change with
+    /// a new coin, the ID is the digest of the selected dealings.
     Ready {
         change_id: Digest,
     },
@@ -35,6 +41,22 @@ pub enum Record {
     Seal {
         configuration_number: ConfigurationNumber,
         seal: Seal,
+    },
+    /// One part of the signer's dealing for the pending change with this ID (M5).
+    Deal {
+        change_id: Digest,
+        part_index: u8,
+        bytes: Vec<u8>,
+    },
+    /// The signer has a valid share in the dealings of `dealers` (M5). `dealings_digest` covers those
+    /// and the change, because a resume can replace a faulty dealer's parts.
+    Approve {
+        dealers: Box<ServerSet>,
+        dealings_digest: Digest,
+    },
+    /// The signer stores its part of everything before the assignment with this digest (H7).
+    Holding {
+        assignment_digest: Digest,
     },
 }
 
@@ -54,6 +76,8 @@ pub enum Action {
         value: ParameterValue,
     },
     SetProtocolVersion(u32),
+    /// Lets the change start although the last assignment is incomplete (H8).
+    IgnoreChurnLimit,
 }
 
 /// What a member's operator may decide alone.
@@ -83,12 +107,17 @@ impl Record {
         borsh::from_slice(body).ok().filter(|record| match record {
             Self::Propose(actions) => (1..=MAX_ACTION_COUNT).contains(&actions.len()),
             Self::Announce(Announcement { address: Some(address), .. }) => {
-                (1..=MAX_ADDRESS_BYTES).contains(&address.len())
-                    && address.bytes().all(|byte| byte.is_ascii_graphic())
+                is_valid_address(address)
             }
             _ => true,
         })
     }
+}
+
+/// Returns whether the control state stores `address`.
+pub fn is_valid_address(address: &str) -> bool {
+    (1..=MAX_ADDRESS_BYTES).contains(&address.len())
+        && address.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
 impl Action {

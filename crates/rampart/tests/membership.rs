@@ -37,7 +37,8 @@ fn edit_config(cluster: &TestCluster, index: usize, edit: impl FnOnce(&mut Confi
 #[test]
 fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     let mut cluster = TestCluster::start(4, 0);
-    let create = "proposal create --remove server-3 --set min_member_count=3 --json";
+    // No server implements that version, so the change stays pending.
+    let create = "proposal create --protocol-version 1000 --json";
     let proposal = run_as(&cluster, 0, create).expect_json(0);
     assert_eq!((&proposal["stage"], &proposal["yes_votes"]), (&json!("voting"), &json!([0])));
     let vote = format!("proposal vote {}", proposal["id"].as_str().unwrap());
@@ -46,7 +47,7 @@ fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     run_as(&cluster, 3, &format!("{vote} no")).expect_success();
     let text = run_as(&cluster, 2, &format!("{vote} yes")).expect_success();
     for expected in
-        ["remove \"server-3\"", "3 yes, 1 no", "pending: ", "this release cannot perform"]
+        ["raise the protocol version to 1000", "3 yes, 1 no", "pending: ", "0 are ready"]
     {
         assert!(text.contains(expected), "{text}");
     }

@@ -1,26 +1,32 @@
 //! Runs the DAG of the stored log's configuration, and replaces it after a final commit (M8).
+//!
+//! Its inputs and outputs have peer indexes, and those of the machine inside have member indexes.
+
+mod routing;
 
 use super::{
     Admission, ConsensusConfig, ConsensusInput, ConsensusOutput, ConsensusStatus, ResumeCause,
 };
+use crate::link::PeerMap;
 use crate::protocol::{
-    Envelope, LedgerReport, LedgerRequest, Message, PendingWrite, WalContents, WalRecord, WalWrite,
+    LedgerReport, LedgerRequest, MemberContext, PendingWrite, WalContents, WalRecord, WalWrite,
 };
-use crate::{LinkEvent, Machine, Timestamp};
+use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::{
-    CertifiedState, Checkpoint, Configuration, ConfigurationNumber, DayCertificate, Epoch,
-    Federation, Position, Round, ServerIndex, ServerSet,
+    CertifiedState, Checkpoint, ConfigurationNumber, DayCertificate, Digest, Epoch, Federation,
+    Round, ServerIndex, ServerSet, VerifiedEvent,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Any implementation of the consensus machine's interface.
 pub type ConsensusMachine = Box<dyn Machine<Input = ConsensusInput, Output = ConsensusOutput>>;
-/// Builds the machine of one DAG, with a signer and a verifier for its federation.
+
+/// Builds the machine of one DAG.
 pub type ConsensusFactory = Box<dyn FnMut(ConsensusSetup, Timestamp) -> ConsensusMachine + Send>;
 
 /// What the machine of one DAG starts from.
 pub struct ConsensusSetup {
-    pub federation: Arc<Federation>,
+    pub context: Context,
     pub config: ConsensusConfig,
     pub wal: WalContents,
     /// The state at which the stored log ends.
@@ -28,14 +34,18 @@ pub struct ConsensusSetup {
     pub is_disk_copy: bool,
 }
 
+/// The machine of one configuration.
+struct Dag {
+    machine: ConsensusMachine,
+    peers: PeerMap,
+    /// The members that have sent no message of this DAG, and may have dropped this server's.
+    unswitched_members: ServerSet,
+}
+
 enum Phase {
-    /// The machine extends the DAG of `configuration_number`.
-    Running,
-    /// The configuration of this write-ahead log is unknown, because the ledger is restoring the
-    /// control state or a damaged log ends before it. The machine only follows certificates.
-    Suspended(WalContents),
-    /// The machine gets no input, and its outstanding write and jobs complete. The contents are
-    /// those of the write-ahead log that matter afterwards.
+    Running(Box<Dag>),
+    /// No machine runs, and the last one's outstanding write and jobs complete. The server is between two
+    /// DAGs, is no member, lacks its share, or does not know the configuration of this write-ahead log yet.
     Stopped(WalContents),
 }
 
@@ -44,71 +54,92 @@ enum Phase {
 /// Events that are submitted before a switch may be dropped. The driver submits all its pending
 /// events again when [`ConsensusStatus::configuration_number`] changes.
 pub struct ConfigurationSwitch {
-    machine: ConsensusMachine,
     create_machine: ConsensusFactory,
     phase: Phase,
-    /// That of the running machine, or of the last one that ran.
+    /// Those of the running machine, or of the last one that ran.
     configuration_number: ConfigurationNumber,
+    committee_digest: Digest,
     /// Has configuration 0.
     federation: Arc<Federation>,
     config: ConsensusConfig,
     is_disk_copy: bool,
-    /// Whether this process had completed the handshake (R2) when its previous DAG ended.
+    /// Whether this process had completed the handshake (R2) when its previous DAG ended, or needs none.
     has_confirmed_disk: bool,
+    /// No process with this server's keys has signed in a configuration after this one.
+    unsigned_number: Option<ConfigurationNumber>,
     /// The end of the durable log.
     head: Option<CertifiedState>,
     /// The configuration after `head`, if it is known and not configuration 0.
-    head_configuration: Option<Arc<Configuration>>,
+    head_number: Option<ConfigurationNumber>,
+    /// This server's latest context, until its DAG starts.
+    next_member: Option<Box<MemberContext>>,
     day_certificate: Option<Box<DayCertificate>>,
     evidence: Option<Checkpoint>,
     /// The connected peers with their round trips.
     links: BTreeMap<ServerIndex, Option<Duration>>,
-    /// The peers that have sent no message of the running DAG, and may have dropped this server's.
-    unswitched_peers: ServerSet,
+    /// Whether the last status is that of a machine, or outdated.
+    needs_idle_status: bool,
     is_writing: bool,
     has_records_written_ahead: bool,
     verification_job_count: usize,
     submitted_bytes: u64,
     /// The part of `submitted_bytes` that precedes the running machine.
     earlier_submitted_bytes: u64,
+    /// The ledger's records in the running machine, which the driver does not count.
+    record_bytes: u64,
     outputs: Vec<ConsensusOutput>,
 }
 
 impl ConfigurationSwitch {
-    /// Restores a server. The federation of `setup` has configuration 0.
+    /// Restores a server. The context of `setup` has configuration 0, and may be a non-member's.
     pub fn new(
-        mut setup: ConsensusSetup,
+        setup: ConsensusSetup,
         mut create_machine: ConsensusFactory,
         now: Timestamp,
     ) -> Self {
-        let (federation, config) = (setup.federation.clone(), setup.config.clone());
+        let (federation, config) = (setup.context.federation.clone(), setup.config.clone());
         let (head, is_disk_copy) = (setup.head.clone(), setup.is_disk_copy);
-        let mut phase = Phase::Running;
-        if setup.wal.get_configuration_number().0 > 0 || head.as_ref().is_some_and(follows_change) {
-            phase = Phase::Suspended(std::mem::take(&mut setup.wal));
-            Arc::make_mut(&mut setup.federation).suspended_until = Some(Position(u64::MAX));
-        }
+        let is_first_dag = setup.context.is_member()
+            && setup.wal.get_configuration_number().0 == 0
+            && !head.as_ref().is_some_and(follows_change);
+        let (phase, outputs) = if is_first_dag {
+            let (machine, peers) =
+                (create_machine(setup, now), PeerMap::new(federation.committee.iter()));
+            (
+                Phase::Running(Box::new(Dag {
+                    machine,
+                    peers,
+                    unswitched_members: ServerSet::EMPTY,
+                })),
+                Vec::new(),
+            )
+        } else {
+            (Phase::Stopped(setup.wal), vec![ConsensusOutput::Ledger(LedgerRequest::StopDag)])
+        };
         Self {
-            machine: create_machine(setup, now),
             create_machine,
             phase,
             configuration_number: ConfigurationNumber(0),
+            committee_digest: federation.configuration.committee_digest,
             federation,
             config,
             is_disk_copy,
             has_confirmed_disk: false,
+            unsigned_number: None,
             head,
-            head_configuration: None,
+            head_number: None,
+            next_member: None,
             day_certificate: None,
             evidence: None,
             links: BTreeMap::new(),
-            unswitched_peers: ServerSet::EMPTY,
+            needs_idle_status: !is_first_dag,
             is_writing: false,
             has_records_written_ahead: false,
             verification_job_count: 0,
             submitted_bytes: 0,
             earlier_submitted_bytes: 0,
-            outputs: Vec::new(),
+            record_bytes: 0,
+            outputs,
         }
     }
 
@@ -127,147 +158,146 @@ impl ConfigurationSwitch {
                     self.links.entry(*peer).and_modify(|it| *it = Some(duration));
                 }
             },
-            ConsensusInput::Submit(events) => {
-                self.submitted_bytes +=
-                    events.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>()
-            }
+            ConsensusInput::Submit(events) => self.submitted_bytes += count_bytes(events),
             ConsensusInput::WriteCompleted => self.is_writing = false,
             ConsensusInput::Verified(_) => self.verification_job_count -= 1,
-            ConsensusInput::Ledger(LedgerReport::DayCertificate(certificate)) => {
-                self.day_certificate = certificate.clone()
-            }
-            ConsensusInput::Ledger(LedgerReport::Evidence(checkpoint)) => {
-                self.evidence = Some(*checkpoint)
-            }
-            ConsensusInput::Ledger(LedgerReport::Certified(head)) => {
-                self.head = Some(CertifiedState::clone(head));
-                self.stop_obsolete_machine(now);
-            }
-            ConsensusInput::Ledger(LedgerReport::Configuration { head, configuration }) => {
-                self.head = Some(CertifiedState::clone(head));
-                self.head_configuration = Some(configuration.clone());
-                self.stop_obsolete_machine(now);
+            ConsensusInput::Ledger(report) => self.record_report(now, report),
+            _ => {}
+        }
+    }
+
+    fn record_report(&mut self, now: Timestamp, report: &LedgerReport) {
+        match report {
+            LedgerReport::DayCertificate(certificate) => self.day_certificate = certificate.clone(),
+            LedgerReport::Evidence(checkpoint) => self.evidence = Some(*checkpoint),
+            LedgerReport::Records(events) => self.record_bytes += count_bytes(events),
+            LedgerReport::Member(member) => self.next_member = Some(member.clone()),
+            LedgerReport::Unsigned(number) => self.unsigned_number = Some(*number),
+            LedgerReport::Certified(head) => self.advance_head(now, head),
+            LedgerReport::Configuration { head, configuration } => {
+                self.head_number = Some(configuration.number);
+                self.advance_head(now, head);
+                let member = self.next_member.as_ref();
+                self.needs_idle_status |= member.is_none_or(|it| {
+                    it.context.federation.configuration.number != configuration.number
+                });
             }
             _ => {}
         }
     }
 
-    /// Stops the machine if the durable log needs another DAG.
-    fn stop_obsolete_machine(&mut self, now: Timestamp) {
-        if !self.is_head_live() || !self.head.as_ref().is_some_and(follows_change) {
+    /// Stops the machine if the durable log, which ends at `head`, needs another DAG.
+    fn advance_head(&mut self, now: Timestamp, head: &CertifiedState) {
+        let was_live = self.is_head_live();
+        self.head = Some(head.clone());
+        let is_obsolete = self.is_head_live()
+            && follows_change(head)
+            && self.head_number != Some(self.configuration_number);
+        let Phase::Running(dag) = &mut self.phase else {
+            self.needs_idle_status |= !was_live && self.is_head_live();
+            return;
+        };
+        if !is_obsolete {
             return;
         }
-        let head_number = self.head_configuration.as_ref().map(|it| it.number);
-        match &mut self.phase {
-            Phase::Suspended(wal) if head_number >= Some(wal.get_configuration_number()) => {
-                self.phase = Phase::Stopped(std::mem::take(wal))
-            }
-            Phase::Running if head_number != Some(self.configuration_number) => {
-                self.machine.handle_input(now, ConsensusInput::StatusRequest);
-                let mut outputs = self.machine.poll_outputs(now);
-                let statuses =
-                    outputs.extract_if(.., |it| matches!(it, ConsensusOutput::Status(_)));
-                // Without a status, the disk counts as stale.
-                let (has_confirmed_disk, is_incomplete) = match statuses.last() {
-                    Some(ConsensusOutput::Status(it)) => (it.has_confirmed_disk, it.is_recovering),
-                    _ => (false, true),
-                };
-                self.forward_outputs(outputs);
-                self.has_confirmed_disk = has_confirmed_disk;
-                self.is_disk_copy &= !has_confirmed_disk;
-                self.phase = Phase::Stopped(WalContents { records: Vec::new(), is_incomplete });
-            }
-            _ => {}
-        }
+        dag.machine.handle_input(now, ConsensusInput::StatusRequest);
+        let mut outputs = dag.machine.poll_outputs(now);
+        let statuses = outputs.extract_if(.., |it| matches!(it, ConsensusOutput::Status(_)));
+        // Without a status, the disk counts as stale.
+        let (has_confirmed_disk, is_incomplete) = match statuses.last() {
+            Some(ConsensusOutput::Status(it)) => (it.has_confirmed_disk, it.is_recovering),
+            _ => (false, true),
+        };
+        self.forward_outputs(outputs);
+        self.has_confirmed_disk = has_confirmed_disk;
+        self.is_disk_copy &= !has_confirmed_disk;
+        self.phase = Phase::Stopped(WalContents { records: Vec::new(), is_incomplete });
+        self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::StopDag));
     }
 
     /// Takes the next step from a stopped machine to that of the head's configuration.
     fn advance_switch(&mut self, now: Timestamp) {
-        let (Phase::Stopped(wal), Some(configuration)) =
-            (&mut self.phase, &self.head_configuration)
-        else {
-            return;
-        };
-        if self.is_writing {
-            return;
-        }
-        let write = if wal.get_configuration_number() == configuration.number {
-            if self.verification_job_count == 0 {
-                let (wal, configuration) =
-                    (std::mem::take(wal), Configuration::clone(configuration));
-                self.start_machine(wal, configuration, now);
+        let member_number =
+            self.next_member.as_ref().map(|it| it.context.federation.configuration.number);
+        let number = member_number
+            .filter(|it| Some(*it) == self.head_number && self.is_head_live() && !self.is_writing);
+        let (Phase::Stopped(wal), Some(number)) = (&mut self.phase, number) else { return };
+        // A damaged log can end before the configuration of the write-ahead log.
+        if wal.get_configuration_number() >= number {
+            if wal.get_configuration_number() == number && self.verification_job_count == 0 {
+                let wal = std::mem::take(wal);
+                self.start_machine(wal, now);
             }
             return;
-        } else if self.has_records_written_ahead {
+        }
+        let write = if self.has_records_written_ahead {
             // They would otherwise become the first records of the new write-ahead log.
             WalWrite::default()
         } else {
-            let (_, is_recovering) = wal.get_signing_state();
+            let is_unsigned = self.unsigned_number.take().is_some_and(|it| it < number);
+            self.has_confirmed_disk |= is_unsigned;
+            self.is_disk_copy &= !is_unsigned;
+            let is_recovering = wal.get_signing_state().1 && !is_unsigned;
             let records = vec![
-                WalRecord::Epoch(self.federation.epoch.add_configuration(configuration.number)),
+                WalRecord::Epoch(self.federation.epoch.add_configuration(number)),
                 WalRecord::SigningState { floor: Round(0), is_recovering },
             ];
             *wal = WalContents { records: records.clone(), is_incomplete: false };
             WalWrite { records, prune_round: Some(Round(u64::MAX)) }
         };
-        self.forward_outputs(vec![ConsensusOutput::Write(PendingWrite::new(write, Vec::new()))]);
+        (self.is_writing, self.has_records_written_ahead) = (true, false);
+        self.outputs.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));
     }
 
-    fn start_machine(&mut self, wal: WalContents, configuration: Configuration, now: Timestamp) {
-        let number = configuration.number;
-        tracing::info!(configuration_number = %number, "starting the DAG of a configuration");
-        let Federation { genesis, coin_keys, epoch, suspended_until, .. } =
-            (*self.federation).clone();
-        assert_eq!(configuration.dealings_digest, None, "a switch keeps the coin key");
-        let federation = Federation::with_configuration(genesis, configuration, coin_keys)
-            .expect("the control state has validated the parameters");
-        let federation = Arc::new(Federation { epoch, suspended_until, ..federation });
+    fn start_machine(&mut self, wal: WalContents, now: Timestamp) {
+        let MemberContext { context, peers } =
+            *self.next_member.take().expect("the ledger has reported it");
+        let (number, unswitched_members) =
+            (context.federation.configuration.number, context.federation.members);
+        tracing::info!(configuration_number = %number, server_index = %context.own_index, "starting the DAG of a configuration");
+        (self.configuration_number, self.committee_digest) =
+            (number, context.federation.configuration.committee_digest);
         let mut config = self.config.clone();
         if self.has_confirmed_disk {
             config.recovery_grace_period = Duration::ZERO;
         }
         let (head, is_disk_copy) = (self.head.clone(), self.is_disk_copy);
-        self.machine = (self.create_machine)(
-            ConsensusSetup { federation, config, wal, head, is_disk_copy },
-            now,
-        );
-        (self.phase, self.configuration_number) = (Phase::Running, number);
-        self.unswitched_peers = self.federation.members;
-        self.earlier_submitted_bytes = self.submitted_bytes;
+        let machine =
+            (self.create_machine)(ConsensusSetup { context, config, wal, head, is_disk_copy }, now);
+        let mut dag = Box::new(Dag { machine, peers, unswitched_members });
+        (self.earlier_submitted_bytes, self.record_bytes, self.needs_idle_status) =
+            (self.submitted_bytes, 0, false);
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::StartConfiguration(number)));
         // The new machine starts as a voter.
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(false)));
-        for peer in self.links.keys().copied().collect::<ServerSet>().iter() {
-            self.replay_link(now, peer);
+        for (peer, round_trip) in &self.links {
+            dag.replay_link(now, *peer, *round_trip);
         }
         let day_certificate = LedgerReport::DayCertificate(self.day_certificate.clone());
         for report in self.evidence.map(LedgerReport::Evidence).into_iter().chain([day_certificate])
         {
-            self.machine.handle_input(now, ConsensusInput::Ledger(report));
+            dag.machine.handle_input(now, ConsensusInput::Ledger(report));
         }
-    }
-
-    /// Makes the machine repeat what a connected `peer` may have missed.
-    fn replay_link(&mut self, now: Timestamp, peer: ServerIndex) {
-        let Some(round_trip) = self.links.get(&peer) else { return };
-        for event in [LinkEvent::Connected].into_iter().chain(round_trip.map(LinkEvent::RoundTrip))
-        {
-            self.machine.handle_input(now, ConsensusInput::Link { peer, event });
-        }
+        self.phase = Phase::Running(dag);
     }
 
     fn forward_outputs(&mut self, outputs: Vec<ConsensusOutput>) {
-        let number = self.configuration_number;
+        let (Phase::Running(dag), number) = (&self.phase, self.configuration_number) else {
+            return;
+        };
         for mut output in outputs {
             match &mut output {
-                ConsensusOutput::Send(envelope) => tag_messages(envelope, number),
+                ConsensusOutput::Send(envelope) => dag.address_envelope(envelope, number),
                 ConsensusOutput::Write(write) => {
                     (self.is_writing, self.has_records_written_ahead) = (true, false);
-                    write.envelopes.iter_mut().for_each(|it| tag_messages(it, number));
+                    write.envelopes.iter_mut().for_each(|it| dag.address_envelope(it, number));
                 }
                 ConsensusOutput::WriteAhead(_) => self.has_records_written_ahead = true,
                 ConsensusOutput::Verify(_) => self.verification_job_count += 1,
-                ConsensusOutput::Status(status) => self.complete_status(status),
+                ConsensusOutput::Status(status) => {
+                    status.banned_peers = dag.peers.map_to_peers(status.banned_peers);
+                    self.complete_status(status);
+                }
                 _ => {}
             }
             self.outputs.push(output);
@@ -275,23 +305,34 @@ impl ConfigurationSwitch {
     }
 
     fn complete_status(&self, status: &mut ConsensusStatus) {
-        status.max_submitted_bytes += self.earlier_submitted_bytes;
-        if let Phase::Suspended(wal) = &self.phase {
-            (status.signing_floor, status.is_recovering) = wal.get_signing_state();
-            if self.is_head_live()
-                || (self.federation.epoch, self.federation.suspended_until) == (Epoch(0), None)
-            {
-                (status.resume_cause, status.is_unconfirmed_copy) = (None, self.is_disk_copy);
-            } else if self.federation.suspended_until.is_none() {
-                status.resume_cause = Some(ResumeCause::EpochNotStarted);
-            }
-        }
+        status.max_submitted_bytes = (status.max_submitted_bytes + self.earlier_submitted_bytes)
+            .saturating_sub(self.record_bytes);
         // Submissions queue during the round trip of the handshake.
         if self.has_confirmed_disk
             && !(status.has_confirmed_disk || status.is_recovering || status.is_queue_half_full)
             && status.resume_cause.is_none()
         {
             status.admission = Admission::Open;
+        }
+    }
+
+    /// Returns the status of a server that extends no DAG for more than a moment.
+    fn build_idle_status(&self, wal: &WalContents) -> ConsensusStatus {
+        let (signing_floor, is_recovering) = wal.get_signing_state();
+        let resume_cause = match (self.federation.epoch, self.federation.suspended_until) {
+            _ if self.is_head_live() => None,
+            (Epoch(0), None) => None,
+            (_, None) => Some(ResumeCause::EpochNotStarted),
+            (_, Some(_)) => Some(ResumeCause::ResumeUnfinished),
+        };
+        ConsensusStatus {
+            configuration_number: self.configuration_number,
+            signing_floor,
+            is_recovering,
+            resume_cause,
+            is_unconfirmed_copy: self.is_disk_copy && resume_cause.is_none(),
+            round_interval: self.config.round_interval,
+            ..ConsensusStatus::default()
         }
     }
 }
@@ -302,49 +343,27 @@ impl Machine for ConfigurationSwitch {
 
     fn handle_input(&mut self, now: Timestamp, input: ConsensusInput) {
         self.record_input(now, &input);
-        if matches!(self.phase, Phase::Stopped(_)) {
-            return;
-        }
-        if let ConsensusInput::Message { sender, message }
-        | ConsensusInput::Refusal { sender, request: message } = &input
-            && let Some(number) = message.get_configuration_number()
-        {
-            if number != self.configuration_number {
-                return;
-            }
-            // A refusal repeats the tag of this server's request.
-            if self.unswitched_peers.contains(*sender)
-                && matches!(input, ConsensusInput::Message { .. })
-            {
-                self.unswitched_peers.remove(*sender);
-                self.replay_link(now, *sender);
-            }
-        }
-        let input = match input {
-            ConsensusInput::Message { sender, message } => {
-                ConsensusInput::Message { sender, message: message.remove_tag() }
-            }
-            ConsensusInput::Refusal { sender, request } => {
-                ConsensusInput::Refusal { sender, request: request.remove_tag() }
-            }
-            input => input,
-        };
-        self.machine.handle_input(now, input);
+        self.route_input(now, input);
     }
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
         self.advance_switch(now);
-        if !matches!(self.phase, Phase::Stopped(_)) {
-            let outputs = self.machine.poll_outputs(now);
+        if let Phase::Running(dag) = &mut self.phase {
+            let outputs = dag.machine.poll_outputs(now);
             self.forward_outputs(outputs);
+        }
+        if let Phase::Stopped(wal) = &self.phase
+            && std::mem::take(&mut self.needs_idle_status)
+        {
+            self.outputs.push(ConsensusOutput::Status(Box::new(self.build_idle_status(wal))));
         }
         std::mem::take(&mut self.outputs)
     }
 
     fn get_deadline(&self) -> Timestamp {
-        match self.phase {
+        match &self.phase {
+            Phase::Running(dag) => dag.machine.get_deadline(),
             Phase::Stopped(_) => Timestamp::MAX,
-            _ => self.machine.get_deadline(),
         }
     }
 }
@@ -353,13 +372,6 @@ fn follows_change(state: &CertifiedState) -> bool {
     state.resume_state.control.follows_change()
 }
 
-fn tag_messages(envelope: &mut Envelope, number: ConfigurationNumber) {
-    if number.0 > 0 {
-        let add_tag = |message| match message {
-            Message::Consensus(message) => Message::Consensus(message.add_tag(number)),
-            message => message,
-        };
-        envelope.messages =
-            std::mem::take(&mut envelope.messages).into_iter().map(add_tag).collect();
-    }
+fn count_bytes(events: &[VerifiedEvent]) -> u64 {
+    events.iter().map(|event| event.as_bytes().len() as u64).sum()
 }

@@ -1,116 +1,307 @@
-//! Stores the certificate of each transition beside the log, and fetches the missing ones (M10).
+//! Keeps the verified chain of configurations beside the log, and fetches it from peers (M10).
 //!
-//! The log does not suffice: a download skips most certificates, and compaction deletes them.
+//! The chain runs ahead of the log, because a certificate of later members verifies only under it.
 
-use super::control::ActivatedChange;
+use super::control::ControlState;
 use super::effects::Effects;
 use super::log::{Log, ignore_read_error};
 use super::sync::Sources;
 use super::{DayRecordKey, LedgerStore, ServedLog, StoreError};
-use crate::protocol::DataRequest;
+use crate::protocol::{DataRequest, LedgerMessage, LogChunk};
 use crate::{Context, Timestamp};
-use rampart_types::{CertifiedState, ControlSummary, Digest, Position, ServerIndex, encode};
-use std::time::Duration;
+use rampart_types::{
+    CertifiedState, ChainError, ChainVerifier, Checkpoint, CommitIndex, Configuration,
+    ConfigurationChain, ConfigurationNumber, ServerIndex, Transition, encode,
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// The time between two checks of all stored certificates, which replace the damaged ones.
+/// The time between two checks of all stored transitions, which replace the damaged ones.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Durably stores `state` if it is that of a final commit. It must precede the block's append.
-pub(super) fn store_final_state(
-    store: &mut dyn LedgerStore,
-    state: &CertifiedState,
-) -> Result<(), StoreError> {
-    let key = DayRecordKey::Transition(state.certificate.checkpoint.log_size);
-    match state.resume_state.control {
-        ControlSummary::Final { .. } => store.write_day_record(key, &encode(state)),
-        _ => Ok(()),
-    }
-}
-
-/// Checks the stored certificates in order, and requests the first missing one.
-#[derive(Default)]
-pub(super) struct ChainFetcher {
-    /// The number of leading transitions that are stored.
-    checked_count: usize,
-    next_check_at: Timestamp,
-    /// The next transition while it is missing, with the log's root at its final position.
-    missing: Option<(ActivatedChange, Digest)>,
-}
-
-impl ChainFetcher {
-    /// Stores a solicited `state` if it is the missing one.
-    pub fn handle_state(
-        &mut self,
-        context: &Context,
-        store: &mut dyn LedgerStore,
-        (sender, state): (ServerIndex, &CertifiedState),
-        sources: &mut Sources,
-        effects: &mut Effects,
-    ) -> Result<(), StoreError> {
-        let Some((activated, root)) = &self.missing else { return Ok(()) };
-        let certificate = &state.certificate;
-        if activated.is_final_state(state, root)
-            && context
-                .verifier
-                .verify_quorum(&certificate.to_statement(), &certificate.quorum)
-                .is_ok()
-        {
-            self.missing = None;
-            return store_final_state(store, state);
-        }
-        sources.exclude_peer(sender, &"transition certificate is invalid", effects);
-        Ok(())
-    }
-
-    pub fn poll(&mut self, log: &Log, sources: &mut Sources, effects: &mut Effects) {
-        let changes = log.control.get_state().map_or(&[][..], |it| it.get_activated_changes());
-        let Some(activated) = changes.get(self.checked_count) else {
-            if effects.now >= self.next_check_at {
-                (self.checked_count, self.next_check_at) = (0, effects.now + CHECK_INTERVAL);
-            }
-            return;
-        };
-        let position = activated.final_time.position;
-        if self.missing.is_none() {
-            let Some(root) = ignore_read_error(log.store.read_root(position)) else {
-                return;
-            };
-            // A resume may have voided another transition at this position.
-            if ignore_read_error(read_final_state(&*log.store, position))
-                .flatten()
-                .is_some_and(|it| activated.is_final_state(&it, &root))
-            {
-                self.checked_count += 1;
-                effects.schedule_poll(effects.now);
-                return;
-            }
-            self.missing = Some((activated.clone(), root));
-        }
-        sources.request_data(DataRequest::Transition(position));
-    }
-}
-
-fn read_final_state(
-    store: &(impl ServedLog + ?Sized),
-    position: Position,
-) -> Result<Option<CertifiedState>, StoreError> {
-    let record = store.read_day_record(DayRecordKey::Transition(position))?;
+/// Returns the stored element that leads to configuration `number`, without verifying it.
+pub(super) fn read_transition(
+    log: &(impl ServedLog + ?Sized),
+    number: ConfigurationNumber,
+) -> Result<Option<Transition>, StoreError> {
+    let record = log.read_day_record(DayRecordKey::Transition(number))?;
     Ok(record.and_then(|record| borsh::from_slice(&record).ok()))
 }
 
-/// Returns the stored state of the final commit at `position`, unless a resume has voided it.
-pub(super) fn read_kept_final_state(
-    log: &(impl ServedLog + ?Sized),
-    log_size: Position,
-    position: Position,
-) -> Result<Option<CertifiedState>, StoreError> {
-    match read_final_state(log, position)? {
-        Some(state)
-            if position <= log_size
-                && log.read_root(position)? == state.certificate.checkpoint.log_root =>
-        {
-            Ok(Some(state))
+fn write_transition(
+    store: &mut dyn LedgerStore,
+    transition: &Transition,
+) -> Result<(), StoreError> {
+    store.write_day_record(DayRecordKey::Transition(transition.change.number), &encode(transition))
+}
+
+/// Durably stores the transition of `state`, if that is a final commit's and leads to `control_state`.
+/// It must precede the block's append.
+pub(super) fn store_final_state(
+    store: &mut dyn LedgerStore,
+    control_state: &ControlState,
+    state: &CertifiedState,
+) -> Result<(), StoreError> {
+    let activated = control_state.get_activated_changes().last();
+    let transition = activated.and_then(|it| it.build_transition(state.clone()));
+    transition.iter().try_for_each(|it| write_transition(store, it))
+}
+
+fn create_chain(context: &Context) -> ConfigurationChain {
+    let configuration =
+        Configuration::from_genesis(&context.federation.genesis).expect("the genesis is valid");
+    ConfigurationChain::new(configuration, context.verifier.clone())
+}
+
+/// Returns the valid prefix of the chain in `log`.
+pub(super) fn read_chain(context: &Context, log: &(impl ServedLog + ?Sized)) -> ConfigurationChain {
+    let mut chain = create_chain(context);
+    while let Some(Some(transition)) =
+        ignore_read_error(read_transition(log, chain.get_latest_configuration().number + 1))
+        && chain.add_transition(transition).is_ok()
+    {}
+    chain
+}
+
+/// The chain, and the requests for its next element.
+pub(super) struct ChainFetcher {
+    context: Context,
+    chain: Arc<ConfigurationChain>,
+    request_timeout: Duration,
+    /// The number of leading transitions that are stored and match the log.
+    checked_count: usize,
+    next_check_at: Timestamp,
+    /// When each peer that has shown a certificate of unknown members was last asked.
+    requested_at: BTreeMap<ServerIndex, Timestamp>,
+    /// The head when it last advanced, and when the next unreached transition is sent to all peers.
+    stall: (CommitIndex, Timestamp),
+}
+
+impl ChainFetcher {
+    /// Reads the chain in `store`, and extends it by those of `known_transitions` that verify.
+    pub fn open(
+        context: Context,
+        store: &mut dyn LedgerStore,
+        known_transitions: &[Transition],
+        request_timeout: Duration,
+    ) -> Result<Self, StoreError> {
+        let chain = Arc::new(read_chain(&context, store));
+        let (next_check_at, requested_at, stall) = Default::default();
+        let mut fetcher = Self {
+            context,
+            chain,
+            request_timeout,
+            checked_count: 0,
+            next_check_at,
+            requested_at,
+            stall,
+        };
+        for transition in known_transitions {
+            if let Err(error) = fetcher.add_transition(store, transition.clone())? {
+                tracing::warn!(%error, "ignoring the rest of the home's chain of configurations");
+                break;
+            }
         }
-        _ => Ok(None),
+        Ok(fetcher)
     }
+
+    pub fn get_chain(&self) -> &Arc<ConfigurationChain> {
+        &self.chain
+    }
+
+    fn get_number(&self) -> ConfigurationNumber {
+        self.chain.get_latest_configuration().number
+    }
+
+    /// Returns the ledger's context with a verifier that follows the chain.
+    pub fn build_context(&self, accepts_retired_keys: bool) -> Context {
+        let (chain, inner) = (self.chain.clone(), self.context.verifier.clone());
+        Context {
+            verifier: Arc::new(ChainVerifier { chain, inner, accepts_retired_keys }),
+            ..self.context.clone()
+        }
+    }
+
+    /// Returns whether the chain has other members or keys than the stored `log` has reached.
+    pub fn is_ahead_of(&self, log: &Log) -> bool {
+        self.chain
+            .find_last_handover()
+            .is_some_and(|it| it.certificate.checkpoint.log_size > log.get_head().log_size)
+    }
+
+    /// Verifies and stores `transition` if it is the next element. Returns whether it was.
+    pub fn add_transition(
+        &mut self,
+        store: &mut dyn LedgerStore,
+        transition: Transition,
+    ) -> Result<Result<bool, ChainError>, StoreError> {
+        if transition.change.number != self.get_number() + 1 {
+            return Ok(Ok(false));
+        }
+        let mut chain = ConfigurationChain::clone(&self.chain);
+        if let Err(error) = chain.add_transition(transition.clone()) {
+            return Ok(Err(error));
+        }
+        self.chain = Arc::new(chain);
+        write_transition(store, &transition).map(|()| Ok(true))
+    }
+
+    /// Takes a transition of `sender`, and asks it for the next one.
+    pub fn handle_transition(
+        &mut self,
+        store: &mut dyn LedgerStore,
+        (sender, transition): (ServerIndex, Transition),
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        let is_voided = is_voided(&transition, &*store);
+        if is_voided || !sources.get_reachable().contains(sender) {
+            return Ok(());
+        }
+        match self.add_transition(store, transition)? {
+            Ok(true) => self.request_transition(sender, effects),
+            Ok(false) => {}
+            Err(error) => sources.exclude_peer(sender, &error, effects),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the chain has the members that `checkpoint` names. Otherwise asks its `sender`.
+    pub fn check_committee(
+        &mut self,
+        sender: ServerIndex,
+        checkpoint: &Checkpoint,
+        effects: &mut Effects,
+    ) -> bool {
+        let is_known = self.chain.has_committee(&checkpoint.committee_digest);
+        if !is_known
+            && self
+                .requested_at
+                .get(&sender)
+                .is_none_or(|time| *time + self.request_timeout <= effects.now)
+        {
+            self.request_transition(sender, effects);
+        }
+        is_known
+    }
+
+    fn request_transition(&mut self, peer: ServerIndex, effects: &mut Effects) {
+        self.requested_at.insert(peer, effects.now);
+        effects.send(peer, LedgerMessage::Request(DataRequest::Transition(self.get_number() + 1)));
+    }
+
+    /// Returns whether the keys that are not retired vouch for `chunk`, if its certificate is valid.
+    /// Stolen keys of earlier members could otherwise give a returning server another history.
+    pub fn is_chunk_current(
+        &mut self,
+        sender: ServerIndex,
+        chunk: &LogChunk,
+        effects: &mut Effects,
+    ) -> bool {
+        let checkpoint = chunk.state.certificate.checkpoint;
+        let proven = chunk.epoch_proof.as_ref().map(|proof| proof.certificate.checkpoint);
+        [checkpoint].iter().chain(&proven).all(|it| self.check_committee(sender, it, effects))
+            && (self.chain.is_current_checkpoint(&checkpoint)
+                || chunk.epoch_proof.as_ref().is_some_and(|proof| {
+                    proof.prefix == checkpoint.into()
+                        && self.chain.is_current_checkpoint(&proof.certificate.checkpoint)
+                        && proof.is_valid(&*self.build_context(true).verifier)
+                }))
+    }
+
+    /// Follows the transitions of `log`, checks the stored ones in order, and requests a missing one.
+    pub fn poll(
+        &mut self,
+        log: &mut Log,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        let Some(state) = log.control.get_state().cloned() else { return Ok(()) };
+        while self.get_number() < state.get_configuration().number {
+            let number = self.get_number() + 1;
+            match ignore_read_error(read_transition(&*log.store, number)).flatten() {
+                Some(it) if Arc::make_mut(&mut self.chain).add_transition(it.clone()).is_ok() => {}
+                _ => {
+                    sources.request_data(DataRequest::Transition(number));
+                    break;
+                }
+            }
+        }
+        self.check_next_transition(log, &state, effects)?;
+        self.send_unreached_transition(log, sources, effects);
+        Ok(())
+    }
+
+    fn check_next_transition(
+        &mut self,
+        log: &mut Log,
+        state: &ControlState,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        if effects.now >= self.next_check_at {
+            (self.checked_count, self.next_check_at) = (0, effects.now + CHECK_INTERVAL);
+        }
+        let (chain, number) = (self.chain.clone(), ConfigurationNumber(self.checked_count as u32));
+        let Some(transition) = chain.list_transitions_after(number).first() else { return Ok(()) };
+        let Checkpoint { log_size, log_root, .. } = transition.certificate.checkpoint;
+        let is_kept = match state.get_activated_changes().get(self.checked_count) {
+            Some(activated) => {
+                let root = ignore_read_error(log.store.read_root(activated.final_time.position));
+                activated.matches_transition(transition, &root.unwrap_or(log_root))
+            }
+            None if log_size > log.get_head().log_size && !is_voided(transition, &*log.store) => {
+                return Ok(());
+            }
+            None => false,
+        };
+        effects.schedule_poll(effects.now);
+        if is_kept {
+            self.checked_count += 1;
+            return match ignore_read_error(read_transition(&*log.store, number + 1)) {
+                Some(None) => write_transition(&mut *log.store, transition),
+                _ => Ok(()),
+            };
+        }
+        tracing::warn!(configuration_number = %(number + 1), "a resume has voided a transition");
+        for voided in chain.list_transitions_after(number).iter().rev() {
+            if ignore_read_error(read_transition(&*log.store, voided.change.number))
+                .flatten()
+                .as_ref()
+                == Some(voided)
+            {
+                log.store.write_day_record(DayRecordKey::Transition(voided.change.number), &[])?;
+            }
+        }
+        self.chain = Arc::new(read_chain(&self.context, &*log.store));
+        Ok(())
+    }
+
+    /// A faulty member may have shown the transition to this server alone. Its signers can store the
+    /// final commit once they see it, and until then nobody can supply entries for it.
+    fn send_unreached_transition(&mut self, log: &Log, sources: &Sources, effects: &mut Effects) {
+        let (index, interval) = (log.get_head().commit_index, self.request_timeout * 4);
+        let Some(transition) = self
+            .chain
+            .find_last_handover()
+            .filter(|_| self.is_ahead_of(log) && self.stall.0 == index)
+        else {
+            self.stall = (index, effects.now + interval);
+            return;
+        };
+        if effects.check_deadline(self.stall.1) {
+            self.stall.1 = effects.now + interval;
+            effects.multicast(
+                sources.get_reachable(),
+                LedgerMessage::Transition(Box::new(transition.clone())),
+            );
+        }
+    }
+}
+
+/// Returns whether a later epoch has started before the final position of `transition`.
+fn is_voided(transition: &Transition, store: &dyn LedgerStore) -> bool {
+    let checkpoint = transition.certificate.checkpoint;
+    LedgerStore::get_head(store).map(|it| it.certificate.checkpoint).is_some_and(|head| {
+        head.log_size < checkpoint.log_size
+            && head.commit_index.get_epoch() > checkpoint.commit_index.get_epoch()
+    })
 }

@@ -1,14 +1,15 @@
 //! The block that ends an epoch's log and starts the next epoch (R6).
 
 use super::chain::store_final_state;
+use super::control::ControlState;
 use super::effects::Effects;
 use super::log::Log;
 use super::{Application, CertifiedBlock, HaltReason, LedgerStore, StoreError};
 use crate::Context;
 use crate::protocol::{Commit, LogPrefix};
 use rampart_types::{
-    CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, Epoch, Position,
-    QuorumSignature, ResumeState, Round,
+    CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, ControlSummary, Epoch,
+    Position, QuorumSignature, ResumeState, Round,
 };
 
 /// A stored log, followed by the entries of replayed commits.
@@ -17,6 +18,19 @@ pub struct EpochStart {
     checkpoint: Checkpoint,
     /// That of an empty DAG, with the control state after the entries of `checkpoint`.
     resume_state: ResumeState,
+}
+
+/// Returns what an epoch that starts after `log_size` entries certifies, if the signers of `planned`
+/// start it. At a final position that is the transition, unless only the next members can sign (M13).
+fn select_summary(
+    state: &ControlState,
+    log_size: Position,
+    planned: &Checkpoint,
+) -> ControlSummary {
+    let configuration = state.get_configuration();
+    let has_new_signers = configuration.committee_digest == configuration.digest
+        && planned.committee_digest == configuration.digest;
+    if has_new_signers { state.get_summary() } else { state.get_first_summary(log_size) }
 }
 
 impl EpochStart {
@@ -57,9 +71,11 @@ impl EpochStart {
             log.execute_commits(&mut Effects::default())?;
         }
         let last_commit = log.executed_commits.back().expect("a commit is executed");
-        // At a final position the checkpoint is that of the transition, whether or not this server
-        // has its certificate.
-        let control = last_commit.control_state.get_first_summary(last_commit.checkpoint.log_size);
+        let control = select_summary(
+            &last_commit.control_state,
+            last_commit.checkpoint.log_size,
+            &last_commit.checkpoint,
+        );
         let resume_state = ResumeState { control, ..ResumeState::default() };
         let checkpoint = Checkpoint {
             commit_index: epoch.get_start_index(),
@@ -92,7 +108,7 @@ impl EpochStart {
         let ends = commits.map(|(count, it)| (count, it.checkpoint, &it.control_state));
         let planned_end = ends.chain(head).find_map(|(commit_count, checkpoint, control_state)| {
             let Checkpoint { log_size, log_root, day, .. } = checkpoint;
-            let control = control_state.get_first_summary(log_size);
+            let control = select_summary(control_state, log_size, &self.checkpoint);
             let resume_state = ResumeState { control, ..ResumeState::default() };
             let resume_digest = resume_state.compute_digest();
             (planned == Checkpoint { log_size, log_root, day, resume_digest, ..self.checkpoint })
@@ -118,11 +134,19 @@ impl EpochStart {
         let certificate = CommitCertificate { checkpoint: self.checkpoint, quorum };
         let state = CertifiedState { certificate, resume_state: self.resume_state };
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
+        let control_state = self
+            .log
+            .executed_commits
+            .back()
+            .map(|it| &it.control_state)
+            .or(self.log.control.get_state())
+            .cloned()
+            .expect("the control state is restored");
         for commit in self.log.executed_commits {
             block.entries.extend(commit.entries);
             block.leaf_hashes.extend(commit.leaf_hashes);
         }
-        store_final_state(&mut *self.log.store, &block.state)?;
+        store_final_state(&mut *self.log.store, &control_state, &block.state)?;
         self.log.store.append(&block)?;
         self.log.store.sync()
     }

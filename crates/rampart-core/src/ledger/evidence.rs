@@ -89,6 +89,11 @@ impl EvidenceTracker {
         })
     }
 
+    /// Replaces the verifier after a change of the chain.
+    pub fn set_context(&mut self, context: Context) {
+        self.context = context;
+    }
+
     /// Returns the durable checkpoint that the log has not reached.
     pub fn get_unreached_checkpoint(&self, writer: &RecordWriter) -> Option<Checkpoint> {
         self.recorded.filter(|_| !writer.is_pending(DayRecordKey::Evidence))

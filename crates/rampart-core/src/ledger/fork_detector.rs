@@ -56,6 +56,11 @@ impl ForkDetector {
         }
     }
 
+    /// Replaces the verifier after a change of the chain.
+    pub fn set_context(&mut self, context: Context) {
+        self.context = context;
+    }
+
     pub fn is_fork_proven(&self) -> bool {
         self.proof.is_some()
     }

@@ -3,7 +3,10 @@
 use super::{CertifiedBlock, HaltReason, LedgerJob, LedgerJobResult};
 use crate::protocol::{Envelope, LedgerMessage, LedgerReport, LedgerRequest};
 use crate::{LinkEvent, Timestamp};
-use rampart_types::{Checkpoint, CommitCertificate, Day, Position, ServerIndex};
+use rampart_types::{
+    Checkpoint, CommitCertificate, ConfigurationChain, Day, MemberId, Position, ServerIndex,
+    Transition,
+};
 use std::{sync::Arc, time::Duration};
 
 /// Local settings. They affect speed and never agreement.
@@ -20,6 +23,12 @@ pub struct LedgerConfig {
     pub download_window_bytes: usize,
     /// The limit on outstanding [`super::JobKind::ProofVerification`] jobs.
     pub max_verification_job_count: usize,
+    /// The keys of a server that has links. Without them it takes part in no later configuration.
+    pub keyring: Option<Arc<dyn super::Keyring>>,
+    /// Unverified elements of the chain from outside `data/`, in order.
+    pub known_transitions: Vec<Transition>,
+    /// The servers that get the peer indexes after the founders', in order.
+    pub reserved_peers: Vec<MemberId>,
     /// For a mirror, the number of upstream servers, which are its peers in place of the members.
     pub upstream_count: Option<usize>,
 }
@@ -40,6 +49,9 @@ impl Default for LedgerConfig {
             chunk_bytes: 512 << 10,
             download_window_bytes: 64 << 20,
             max_verification_job_count: 16,
+            keyring: None,
+            known_transitions: Vec::new(),
+            reserved_peers: Vec::new(),
             upstream_count: None,
         }
     }
@@ -74,6 +86,11 @@ pub enum LedgerOutput {
     /// The certified control state: once it is restored after the start, and after each change. It
     /// precedes the `Served` outputs of the entries that changed it.
     Control(Arc<super::control::ControlState>),
+    /// The verified chain: in the first poll, and after each change. It can be ahead of the log.
+    Chain(Arc<ConfigurationChain>),
+    /// The servers to keep links with, and their peer indexes: in the first poll of a ledger with a
+    /// keyring, and after each change.
+    Peers(Arc<crate::link::PeerDirectory>),
     /// The state for the API and metrics: in the first poll, when the day or `verified_day`
     /// changes, and otherwise about once a second.
     Status(Box<LedgerStatus>),
@@ -132,6 +149,8 @@ pub struct LedgerStatus {
     pub catch_up_target: Option<Position>,
     /// Whether commits wait for the replay set to be read from the log.
     pub is_rebuilding_replay_set: bool,
+    /// Whether this member still derives or recovers its share of the active coin (M6).
+    pub is_share_missing: bool,
     /// The checkpoint of a presented certificate that is durable, until the log reaches it.
     pub unreached_checkpoint: Option<Checkpoint>,
     /// The first damaged range that a request to all reachable peers has not repaired.

@@ -1,11 +1,14 @@
 //! Work that the driver runs outside the ledger's thread.
 
 use super::day::{SegmentsJob, SegmentsResult};
+use super::membership::{CoinJob, CoinResult, Participant};
 use super::sealing::{SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
 use super::{PendingSync, StoreError};
 use crate::{Context, Timestamp};
+use rampart_types::crypto::Verifier;
 use rampart_types::day_proof::DayProver;
+use std::sync::Arc;
 
 /// Tells the driver where to run a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +18,8 @@ pub enum JobKind {
     /// Verification or recomputation of a past day's proof, for low-priority threads on all cores.
     /// One job takes about 0.1 s, or 1/32 of the whole proof if that is longer.
     ProofVerification,
-    /// Decoding, hashing and certificate checks for catch-up, for worker threads on all cores.
+    /// Decoding, hashing and certificate checks for catch-up, and the steps of key generation, for
+    /// worker threads on all cores.
     Download,
     /// The log's fsync, for a thread that may block. At most one is outstanding.
     Sync,
@@ -33,6 +37,7 @@ pub(super) enum Work {
     Recomputation { prover: DayProver, step_count: u64 },
     Segments(SegmentsJob),
     Chunk(ChunkJob),
+    Coin(CoinJob, Arc<Participant>),
     Sync(PendingSync),
     DayRecords(Vec<PendingSync>),
     Sealing(SealingJob),
@@ -44,6 +49,7 @@ pub(super) enum WorkResult {
     Recomputation(DayProver),
     Segments(SegmentsResult),
     Chunk(ChunkResult),
+    Coin(CoinResult),
     Sync(Result<(), StoreError>),
     DayRecords(Result<(), StoreError>),
     Sealing(SealingResult),
@@ -70,7 +76,7 @@ impl LedgerJob {
         match self.0 {
             Work::Chain { .. } => JobKind::Chain,
             Work::Recomputation { .. } | Work::Segments(_) => JobKind::ProofVerification,
-            Work::Chunk(_) => JobKind::Download,
+            Work::Chunk(_) | Work::Coin(..) => JobKind::Download,
             Work::Sync(_) => JobKind::Sync,
             Work::DayRecords(_) => JobKind::DayRecords,
             Work::Sealing(ref job) => job.kind,
@@ -114,7 +120,15 @@ impl LedgerJob {
                 WorkResult::Recomputation(prover)
             }
             Work::Segments(job) => WorkResult::Segments(job.run()),
-            Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
+            Work::Chunk(job) => {
+                let verifier: Arc<dyn Verifier> = Arc::new(rampart_types::ChainVerifier {
+                    chain: job.chain.clone(),
+                    inner: context.verifier.clone(),
+                    accepts_retired_keys: true,
+                });
+                WorkResult::Chunk(job.run(&Context { verifier, ..context.clone() }))
+            }
+            Work::Coin(job, participant) => WorkResult::Coin(job.run(&participant)),
             Work::Sealing(job) => WorkResult::Sealing(job.run()),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
             Work::DayRecords(steps) => WorkResult::DayRecords(

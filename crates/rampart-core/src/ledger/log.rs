@@ -50,7 +50,6 @@ pub(super) struct ExecutedCommit {
 
 pub(super) struct Log {
     context: Context,
-    committee_digest: Digest,
     pub store: Box<dyn LedgerStore>,
     head: LogHead,
     /// The day of the last synced block.
@@ -98,7 +97,6 @@ impl Log {
         let mut executor = Executor::new(&context.federation, application, hash_seed);
         executor.advance_to(head.log_size, head.day);
         Ok(Self {
-            committee_digest: context.federation.compute_committee_digest(),
             spans: Spans::new(context.federation.get_parameters().replay_window),
             control: ControlTracker::open(&context.federation, &*store)?,
             span_collectors: Default::default(),
@@ -189,6 +187,11 @@ impl Log {
         {
             effects.send_report(LedgerReport::Downloaded { event_ids, log_size });
         }
+    }
+
+    /// Returns whether the replay set holds `event`.
+    pub fn has_position(&self, event: &Event) -> bool {
+        self.executor.has_position(event)
     }
 
     pub fn enqueue_commit(&mut self, commit: Box<Commit>) {
@@ -289,6 +292,7 @@ impl Log {
         commit: Commit,
         effects: &mut Effects,
     ) -> Result<ExecutedCommit, StoreError> {
+        let first_state = self.executor.get_control_state().clone();
         let mut entries = Vec::with_capacity(count_events(&commit) + 1);
         let mut leaf_hashes = Vec::with_capacity(entries.capacity());
         let events: Vec<_> = commit.batches.iter().flat_map(|batch| &batch.events).collect();
@@ -317,11 +321,13 @@ impl Log {
         }
         effects.counters.executed_event_count += entries.len() as u64;
         // D4: the first valid certificate of the current day ends it, after the commit's events.
-        let verifier = &self.context.verifier;
+        let (verifier, configuration) = (&*self.context.verifier, first_state.get_configuration());
         let day_certificate = commit.day_certificates.into_iter().find(|certificate| {
             !self.has_dag_ended()
                 && certificate.day == self.executor.get_day()
-                && verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum).is_ok()
+                && configuration
+                    .verify_quorum(verifier, &certificate.to_statement(), &certificate.quorum)
+                    .is_ok()
         });
         if let Some(certificate) = day_certificate {
             entries.push(self.executor.end_day(DayEnd { certificate, coin: commit.coin }));
@@ -330,6 +336,10 @@ impl Log {
         self.frontier.extend(&leaf_hashes);
         let control_state = self.executor.get_control_state().clone();
         let (gc_round, resume_state) = if self.has_dag_ended() {
+            if control_state.get_configuration().committee_digest != configuration.committee_digest
+            {
+                effects.send_report(LedgerReport::KeysRetiring);
+            }
             // The next DAG starts empty.
             let control = control_state.get_first_summary(self.executor.get_log_size());
             (Round(0), ResumeState { control, ..ResumeState::default() })
@@ -345,7 +355,7 @@ impl Log {
             log_size: self.executor.get_log_size(),
             log_root: self.frontier.compute_root(),
             day: self.executor.get_day(),
-            committee_digest: self.committee_digest,
+            committee_digest: first_state.get_configuration().committee_digest,
             resume_digest: resume_state.compute_digest(),
         };
         let own_vertex_created_at = commit.own_vertex_created_at;
@@ -464,7 +474,9 @@ impl Log {
         block: CertifiedBlock,
         own_vertex_created_at: Option<Timestamp>,
     ) -> Result<(), StoreError> {
-        store_final_state(&mut *self.store, &block.state)?;
+        if let Some(control_state) = self.control.get_state() {
+            store_final_state(&mut *self.store, control_state, &block.state)?;
+        }
         self.store.append(&block)?;
         self.head = LogHead::from(&block.state);
         self.executor.remove_stored_registrations(self.head.log_size);

@@ -1,5 +1,7 @@
 //! Routes the ledger's inputs to its components, and polls them in order of urgency.
 
+mod members;
+
 use super::chain::ChainFetcher;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
@@ -7,6 +9,7 @@ use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
 use super::log::Log;
+use super::membership::Membership;
 use super::sealing::Sealer;
 use super::sync::{BodyFetcher, CatchUp, EntryReply, Repair, Serving, Sources};
 use super::{
@@ -36,6 +39,9 @@ pub struct Ledger {
     sources: Sources,
     catch_up: CatchUp,
     chain: ChainFetcher,
+    membership: Membership,
+    heads: members::HeadPoller,
+    request_timeout: Duration,
     repair: Repair,
     body_fetcher: BodyFetcher,
     fork_detector: ForkDetector,
@@ -54,7 +60,7 @@ impl Ledger {
     pub fn new(
         context: Context,
         config: LedgerConfig,
-        store: Box<dyn LedgerStore>,
+        mut store: Box<dyn LedgerStore>,
         application: Box<dyn Application>,
         seed: [u8; 32],
         now: Timestamp,
@@ -62,6 +68,12 @@ impl Ledger {
         let federation = &context.federation;
         let [hash_seed, source_seed] =
             [0, 1].map(|index| u64::from_le_bytes(seed.as_chunks().0[index]));
+        let chain = ChainFetcher::open(
+            context.clone(),
+            &mut *store,
+            &config.known_transitions,
+            config.request_timeout,
+        )?;
         let log = Log::open(context.clone(), store, application, hash_seed)?;
         let day = log.get_head().day;
         let mut current_day =
@@ -73,16 +85,20 @@ impl Ledger {
         let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
         let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
+        let member_id = config.keyring.as_ref().map(|keyring| keyring.get_member_id());
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
-            sealer: Sealer::new(&context, log.store.get_history_stores()),
+            sealer: Sealer::new(&context, member_id, log.store.get_history_stores()),
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
             missing_proofs: MissingProofs::new(federation.clone(), &config),
             past_days: PastDays::new(max_job_count, verified_day),
             progress_recorder,
-            chain: ChainFetcher::default(),
+            chain,
+            membership: Membership::new(context.clone(), &config, seed),
+            heads: Default::default(),
+            request_timeout: config.request_timeout,
             record_writer: RecordWriter::default(),
             sources: Sources::new(peers, &config, source_seed),
             repair: Repair::new(context.clone(), &config, source_seed),
@@ -96,6 +112,8 @@ impl Ledger {
             reported_state: Default::default(),
             context,
         };
+        ledger.publish_chain();
+        ledger.update_peers();
         if let Some(reason) = stored_halt {
             ledger.enter_halt(reason);
         }
@@ -119,6 +137,10 @@ impl Ledger {
                 self.evidence.handle_certificate(&self.log, *certificate, effects)?;
             }
             LedgerInput::Request(LedgerRequest::Execute(commit)) => self.log.enqueue_commit(commit),
+            // Retired keys have signed it beyond their transition.
+            LedgerInput::Request(LedgerRequest::Certify(it) | LedgerRequest::CatchUp(it))
+                if self.chain.get_chain().check_committee(&it.checkpoint).is_err()
+                    && self.chain.is_ahead_of(&self.log) => {}
             LedgerInput::Request(LedgerRequest::Certify(certificate)) => {
                 self.log.certify(&certificate)?;
             }
@@ -132,7 +154,11 @@ impl Ledger {
                 self.catch_up.raise_target(target, &mut self.sources)
             }
             LedgerInput::Request(LedgerRequest::StartConfiguration(number)) => {
-                self.log.start_configuration(number)
+                self.start_dag(number)
+            }
+            LedgerInput::Request(LedgerRequest::StopDag) => self.membership.dag_number = None,
+            LedgerInput::Request(LedgerRequest::Observe(peer, certificate)) => {
+                _ = self.observe_certificate(peer, &certificate)
             }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
@@ -153,6 +179,9 @@ impl Ledger {
                         self.next_status_at = effects.now;
                     }
                 }
+                WorkResult::Coin(result) => {
+                    self.membership.handle_result(result, &mut self.record_writer, effects)
+                }
                 WorkResult::Chunk(result) => {
                     self.catch_up.handle_result(result, &mut self.sources, effects);
                 }
@@ -166,9 +195,19 @@ impl Ledger {
         sender: ServerIndex,
         message: LedgerMessage,
     ) -> Result<(), HaltReason> {
+        let is_current = match &message {
+            LedgerMessage::LogRoot(certificate) => self.observe_certificate(sender, certificate),
+            LedgerMessage::Head(state) => {
+                let is_current = self.observe_certificate(sender, &state.certificate);
+                self.complete_head_request(sender);
+                is_current
+            }
+            _ => true,
+        };
         let (sources, effects) = (&mut self.sources, &mut self.effects);
         if let LedgerMessage::Entries { range, chunk } = &message
-            && self.catch_up.lacks_epoch_proof(chunk)
+            && (self.catch_up.lacks_epoch_proof(chunk)
+                || !self.chain.is_chunk_current(sender, chunk, effects))
         {
             sources.handle_refusal(DataRequest::Entries(*range), sender, effects.now);
             return Ok(());
@@ -177,6 +216,8 @@ impl Ledger {
             // A repair asks several peers for one range, and tracks those requests itself.
             && !matches!(request, DataRequest::UnverifiedEntries(_))
             && !sources.accept_reply(request, sender, byte_count, effects.now)
+// A transition proves itself.
+&& !matches!(request, DataRequest::Transition(_))
         {
             return Ok(());
         }
@@ -197,11 +238,17 @@ impl Ledger {
             LedgerMessage::Request(request) => {
                 self.serving.answer_request(&self.log, sender, request, effects)
             }
+            LedgerMessage::Head(_) if !is_current => sources.record_failure(sender),
             LedgerMessage::Head(state) => {
                 self.catch_up.handle_head(sender, *state, sources, effects);
             }
             LedgerMessage::Entries { range, chunk } => {
-                self.catch_up.handle_chunk(sender, range, chunk, effects);
+                self.catch_up.handle_chunk(
+                    sender,
+                    range,
+                    (chunk, self.chain.get_chain().clone()),
+                    effects,
+                );
             }
             LedgerMessage::UnverifiedEntries { range, runs } => {
                 self.route_entry_reply(&EntryReply { sender, range, runs });
@@ -209,18 +256,25 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
-            LedgerMessage::Transition(state) => {
-                let store = &mut *self.log.store;
-                self.chain.handle_state(
-                    &self.context,
-                    store,
-                    (sender, &state),
+            LedgerMessage::Transition(transition) => {
+                self.chain.handle_transition(
+                    &mut *self.log.store,
+                    (sender, *transition),
                     sources,
                     effects,
                 )?;
+                self.publish_chain();
+            }
+            LedgerMessage::Record(payload) => {
+                self.membership.handle_record(&self.log, sender, payload, effects)
+            }
+            LedgerMessage::Coin { dealings_digest, step } => {
+                self.membership.handle_step(sender, dealings_digest, step, effects)
             }
             LedgerMessage::LogRoot(certificate) if is_forked => {
-                self.catch_up.follow_peer(&self.log, certificate, sources);
+                if is_current {
+                    self.catch_up.follow_peer(&self.log, (sender, certificate), sources, effects);
+                }
             }
             LedgerMessage::LogRoot(certificate) => {
                 self.fork_detector.handle_root(&self.log, sender, *certificate, effects)?;
@@ -280,10 +334,12 @@ impl Ledger {
         log.rebuild_replay_set(effects)?;
         log.control.restore_state(&*log.store, effects)?;
         log.control.publish_state(record_writer, effects);
+        self.poll_membership()?;
+        let Self { log, record_writer, sources, effects, .. } = self;
         log.report_restored_configuration(effects)?;
         log.execute_commits(effects)?;
         log.store_replay_keys()?;
-        self.chain.poll(log, sources, effects);
+
         self.missing_proofs.poll(log, record_writer, sources, effects)?;
         if let Some(state) = log.control.get_state() {
             let find_parameters =
@@ -322,9 +378,7 @@ impl Ledger {
         }
         let (store, writer, effects) =
             (&*self.log.store, &mut self.record_writer, &mut self.effects);
-        if let Some(proof_digest) = self.current_day.poll(store, writer, effects)?
-            && self.context.is_member()
-        {
+        if let Some(proof_digest) = self.current_day.poll(store, writer, effects)? {
             self.day_shares.sign_and_collect(proof_digest, effects);
         }
         let verified_day = self.past_days.get_verified_day();
@@ -343,6 +397,11 @@ impl Ledger {
             verified_day: self.progress_recorder.get_stored_verified_day(),
             catch_up_target: self.catch_up.get_target_size(),
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
+            is_share_missing: self
+                .log
+                .control
+                .get_state()
+                .is_some_and(|it| self.membership.is_share_missing(it)),
             unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
             unrepaired_range: self.repair.get_unrepaired_range(),
             sealing: self.sealer.get_status().clone(),

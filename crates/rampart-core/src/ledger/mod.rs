@@ -15,6 +15,7 @@ mod interface;
 mod job;
 mod log;
 mod machine;
+mod membership;
 mod object_store;
 mod replay_keys;
 mod replay_set;
@@ -25,6 +26,7 @@ mod store;
 mod sync;
 
 pub use application::*;
+
 pub use epoch_start::EpochStart;
 pub use evidence::{assess_evidence, read_stored_evidence};
 pub use executor::*;
@@ -32,6 +34,7 @@ pub use halt::HaltReason;
 pub use interface::*;
 pub use job::*;
 pub use machine::Ledger;
+pub use membership::{Keyring, read_member_context};
 pub use object_store::*;
 pub use served_log::ServedLog;
 pub use store::*;

@@ -2,7 +2,9 @@
 
 use super::sealing::HistoryStores;
 use bytes::Bytes;
-use rampart_types::{AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, EventId, Position};
+use rampart_types::{
+    AccountKey, CertifiedState, ConfigurationNumber, Day, DayEnd, Digest, Entry, EventId, Position,
+};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// The reason that a storage operation failed.
@@ -49,8 +51,10 @@ pub enum DayRecordKey {
     ControlState(u64),
     /// The last presented certificate that the log did not reach at once.
     Evidence,
-    /// The state of the final commit that ends at this position (M10).
-    Transition(Position),
+    /// The element of the chain that leads to this configuration (M10).
+    Transition(ConfigurationNumber),
+    /// One of two coins, the active and the next one, with this server's encrypted share (M5).
+    Coin(u64),
 }
 
 /// An fsync of the log, or a step of a write of day records, that has not run yet.

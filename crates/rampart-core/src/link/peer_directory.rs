@@ -17,14 +17,12 @@ pub struct PeerEntry {
     pub identity_keys: Vec<IdentityKey>,
     /// The `HOST:PORT` that the log has for it.
     pub address: Option<String>,
-    /// Whether this process dials it. A former member must dial by itself.
-    pub is_dialled: bool,
 }
 
 impl PeerEntry {
-    /// Returns the entry of a server that is dialled and has no address in the log.
+    /// Returns the entry of a server that has no address in the log.
     pub fn new(id: MemberId, identity_key: IdentityKey) -> Self {
-        Self { id, identity_keys: vec![identity_key], address: None, is_dialled: true }
+        Self { id, identity_keys: vec![identity_key], address: None }
     }
 }
 
@@ -130,12 +128,7 @@ impl PeerDirectory {
     pub fn reserve_index(&mut self, id: MemberId) {
         if !self.indexes.contains_key(&id) && self.entries.len() < MAX_SERVER_COUNT {
             self.indexes.insert(id, ServerIndex(self.entries.len() as u16));
-            self.entries.push(PeerEntry {
-                id,
-                identity_keys: Vec::new(),
-                address: None,
-                is_dialled: false,
-            });
+            self.entries.push(PeerEntry { id, identity_keys: Vec::new(), address: None });
         }
     }
 
@@ -149,7 +142,7 @@ impl PeerDirectory {
         let unused = ServerSet::from_prefix(self.entries.len()) - kept;
         for index in unused.iter() {
             let entry = &mut self.entries[index.as_usize()];
-            (entry.identity_keys, entry.address, entry.is_dialled) = (Vec::new(), None, false);
+            (entry.identity_keys, entry.address) = (Vec::new(), None);
         }
         let (mut free_indexes, mut indexes) = (unused.iter(), Vec::new());
         for peer in peers {

@@ -42,6 +42,12 @@ impl PeerTable {
         }
     }
 
+    /// Adds the peer indexes below `peer_count`, and takes the fault bound of another `committee`.
+    pub fn reconfigure(&mut self, committee: Committee, peer_count: usize) {
+        self.round_trips.resize(peer_count.max(self.round_trips.len()), DEFAULT_ROUND_TRIP);
+        self.max_faulty_count = committee.get_max_faulty();
+    }
+
     /// Records a change in the link to `peer`.
     pub fn handle_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
         self.round_trip_bound.take();

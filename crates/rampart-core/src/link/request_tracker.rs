@@ -116,6 +116,12 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
         }
     }
 
+    /// Adds the peer indexes below `peer_count`.
+    pub fn add_sources(&mut self, peer_count: usize) {
+        let source = Source { failure_rate: INITIAL_FAILURE_RATE, outstanding_count: 0 };
+        self.sources.resize(peer_count.max(self.sources.len()), source);
+    }
+
     /// For sources that have reported holding their item: the caller calls [`Self::insert`] when an
     /// item gains one. An item without a free source is then rarely examined, and a silent source is
     /// rarely asked again, because it has probably queued the request and would answer both.

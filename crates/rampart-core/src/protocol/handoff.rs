@@ -1,9 +1,10 @@
 //! What consensus and the ledger tell each other. Both queues are ordered and lossless.
 
-use crate::Timestamp;
+use crate::{Context, Timestamp, link::PeerMap};
 use rampart_types::{
     Batch, CertifiedState, Checkpoint, Coin, CommitCertificate, CommitIndex, Configuration,
-    ConfigurationNumber, DayCertificate, Event, EventId, Position, ResumeState, Round,
+    ConfigurationNumber, DayCertificate, Event, EventId, Position, ResumeState, Round, ServerIndex,
+    VerifiedEvent,
 };
 use std::sync::Arc;
 
@@ -46,6 +47,23 @@ pub enum LedgerRequest {
     FindSaved(Vec<Event>),
     /// Whether this server is a follower, whose downloads follow each other without a pause (Y3).
     SetFollower(bool),
+    /// No DAG runs until the next `StartConfiguration`, so the ledger asks its peers for their heads.
+    StopDag,
+    /// An unverified certificate of the peer with this peer index, which no running DAG can verify.
+    Observe(ServerIndex, Box<CommitCertificate>),
+}
+
+/// What this server needs in order to extend the DAG of one configuration.
+#[derive(Clone)]
+pub struct MemberContext {
+    pub context: Context,
+    pub peers: PeerMap,
+}
+
+impl std::fmt::Debug for MemberContext {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "MemberContext({})", self.context.federation.configuration.number)
+    }
 }
 
 /// From the ledger to consensus.
@@ -67,4 +85,14 @@ pub enum LedgerReport {
     /// A certified checkpoint that a client has presented. Consensus signs no checkpoint until it
     /// has been reported as `Executed`, or the log is `Certified` up to its index (R7).
     Evidence(Checkpoint),
+    /// This server is a member of the stored log's configuration, and has its keys and its coin share.
+    /// It precedes that `Configuration` report unless the share is late.
+    Member(Box<MemberContext>),
+    /// The next `Executed` is a final commit after which other keys sign.
+    KeysRetiring,
+    /// Control events of this server or of a peer without a DAG, which consensus proposes.
+    Records(Vec<VerifiedEvent>),
+    /// The log was in this configuration after the start of this process, and this server is no member of
+    /// it. So no earlier process has signed in a later one (M8).
+    Unsigned(ConfigurationNumber),
 }

@@ -3,7 +3,10 @@
 use super::consensus_message::Payload;
 use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{CertifiedState, CommitCertificate, Day, Digest, Position, SignatureShare};
+use rampart_types::{
+    BlsSignature, CertifiedState, CommitCertificate, ConfigurationNumber, Day, Digest, Position,
+    ServerIndex, SignatureShare, Transition,
+};
 use std::ops::RangeInclusive;
 
 /// A [`LogChunk`] ends with the entry that reaches this size.
@@ -42,8 +45,8 @@ pub enum DataRequest {
     DayProof(Day),
     /// Entries for a repair. The requester can verify them, so the reply needs no other data.
     UnverifiedEntries(PositionRange),
-    /// The state of the final commit that ends at this position (M10).
-    Transition(Position),
+    /// The element of the chain that leads to this configuration (M10).
+    Transition(ConfigurationNumber),
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
@@ -55,8 +58,20 @@ pub struct LogChunk {
     pub state: CertifiedState,
     /// The consistency proof from the log that ends with `entries` to the log of `state`.
     pub consistency_proof: Vec<Digest>,
-    /// If `state` is of an earlier epoch, the proof that the sender's epoch has not voided it.
+    /// If `state` is of an earlier epoch or of earlier members, the proof that the sender's head extends it.
     pub epoch_proof: Option<PrefixProof>,
+}
+
+/// What the next members tell each other about the selected dealings. Each key decrypts the sender's
+/// share from the dealer beside it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CoinStep {
+    /// The sender has stored its share (M7).
+    ShareStored,
+    /// These shares of the sender are invalid (M6).
+    Complaints(Vec<(ServerIndex, BlsSignature)>),
+    /// Answers `Complaints`, for the dealers that are proven faulty.
+    Disclosures(Vec<(ServerIndex, BlsSignature)>),
 }
 
 /// A message between ledger machines.
@@ -88,8 +103,12 @@ pub enum LedgerMessage {
     /// Answers [`DataRequest::UnverifiedEntries`] with the sender's intact entries of `range`, as
     /// ascending runs with their first positions. Below [`MIN_FULL_REPLY_BYTES`] it has all of them.
     UnverifiedEntries { range: PositionRange, runs: Vec<(Position, Payload)> },
-    /// Answers [`DataRequest::Transition`].
-    Transition(Box<CertifiedState>),
+    /// Answers [`DataRequest::Transition`]. A server that cannot reach one also sends it unasked.
+    Transition(Box<Transition>),
+    /// A control event of the sender, which has no DAG to propose it in (M11).
+    Record(Payload),
+    /// A step of the generation of the coin whose dealings have this digest.
+    Coin { dealings_digest: Digest, step: CoinStep },
 }
 
 impl LedgerMessage {
@@ -97,9 +116,7 @@ impl LedgerMessage {
     pub fn get_answered_request(&self) -> Option<(DataRequest, usize)> {
         match self {
             Self::Head(_) => Some((DataRequest::Head, 0)),
-            Self::Transition(state) => {
-                Some((DataRequest::Transition(state.certificate.checkpoint.log_size), 0))
-            }
+            Self::Transition(it) => Some((DataRequest::Transition(it.change.number), 0)),
             Self::Entries { range, chunk } => {
                 Some((DataRequest::Entries(*range), chunk.entries.0.len()))
             }

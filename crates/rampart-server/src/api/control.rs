@@ -7,7 +7,7 @@ use rampart_core::Timestamp;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::control::{ControlState, RecordSubmitter};
 use rampart_core::link::TokenBucket;
-use rampart_types::api::{ErrorCode, Label, ServerState};
+use rampart_types::api::{ErrorCode, Label, Role, ServerState};
 use rampart_types::crypto::{ServerSigner, verify_events};
 use rampart_types::{
     AccountKey, Announcement, Event, EventKind, MAX_EVENT_BYTES, MAX_PROTOCOL_VERSION, Nonce,
@@ -69,22 +69,28 @@ impl ControlQuotas {
 
 /// Submits each of this server's automatic records until the certified state reflects it.
 pub(super) async fn submit_own_records(api: &Arc<Api>) {
-    let (handle, Some(signer)) = (&api.handle, &api.signer) else { return };
+    let handle = &api.handle;
     // A `current` server has its events certified within one freshness bound.
     let mut submitter = RecordSubmitter::new(2 * handle.get_config().get_freshness_bound());
     loop {
         tokio::time::sleep(RECORD_POLL_INTERVAL).await;
+        // No DAG takes them any more, so their clients must turn to a member (M9).
+        if matches!(handle.get_role(), Role::Leaving | Role::Removed) {
+            api.pending.lock().abandon_events();
+        }
         let label = handle.get_label();
         if label.state != ServerState::Current || handle.get_admission() == Admission::Unavailable {
             continue;
         }
-        let Some(state) = handle.get_control_state() else { continue };
+        let Some((state, signer)) = handle.get_control_state().zip(handle.get_signer()) else {
+            continue;
+        };
         let records =
             submitter.select_due_records(list_missing_records(handle, &state), read_clock());
         if records.is_empty() {
             continue;
         }
-        let (signing_api, signer) = (api.clone(), signer.clone());
+        let signing_api = api.clone();
         let job = move || sign_records(&signing_api, &signer, &records, label.committed_position);
         submit_events(api, handle.0.workers.run_job(job).await);
     }
@@ -108,7 +114,10 @@ fn submit_events(api: &Api, events: Vec<VerifiedEvent>) {
 
 /// Returns the records that this server must add to `state`.
 fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Record> {
-    let member = handle.get_federation().get_member(handle.get_context().own_index);
+    let members = &state.get_configuration().members;
+    let Some(member) = members.iter().find(|it| Some(it.id) == handle.get_member_id()) else {
+        return Vec::new();
+    };
     let announcement = Announcement {
         member_id: member.id,
         address: handle.get_config().public_address.as_ref().map(ToString::to_string),

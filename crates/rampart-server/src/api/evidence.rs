@@ -5,12 +5,12 @@ use super::reply::{self, ApiResult};
 use super::request::{Request, build_request_error};
 use super::shares::Lease;
 use http::StatusCode;
-use rampart_core::Context;
+
 use rampart_core::ledger::{LedgerInput, assess_evidence};
 use rampart_types::api::{
     ErrorCode, ErrorReply, EvidenceOutcome, EvidenceReply, extract_certificates,
 };
-use rampart_types::{Checkpoint, CommitCertificate};
+use rampart_types::{Checkpoint, CommitCertificate, ConfigurationChain};
 use std::{slice, sync::Arc, time::Duration};
 
 /// A BLS verification takes about as long as reading this many entries. The fair queue of history
@@ -23,12 +23,18 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Answers once the outcome is durable.
 pub(super) async fn present_evidence(api: &Arc<Api>, request: &mut Request) -> ApiResult {
     let body = std::mem::replace(&mut request.body, Ok(Vec::new()))?;
-    let (lease, context) = (&request.lease, api.handle.get_context().clone());
-    let verify = move |_: &_| Ok(verify_body(&context, &body));
+    let (lease, chain) = (&request.lease, api.handle.get_chain());
+    let verify = move |_: &_| Ok(verify_body(&chain, &body));
     let certificate =
         api.read_entries(lease.class, lease, VERIFICATION_COST_ENTRY_COUNT, verify).await??;
     let checkpoint = certificate.checkpoint;
     let mut outcome = assess_checkpoint(api, lease, checkpoint).await?;
+    // Retired keys may have been stolen, so their certificate must not stop this server (M10).
+    if outcome != EvidenceOutcome::Consistent
+        && checkpoint.committee_digest != api.handle.get_configuration().committee_digest
+    {
+        outcome = EvidenceOutcome::Outdated;
+    }
     if matches!(outcome, EvidenceOutcome::Pending | EvidenceOutcome::Conflicting) {
         api.handle.0.inboxes.ledger.push(LedgerInput::Evidence(Box::new(certificate)).into());
         let result =
@@ -38,7 +44,7 @@ pub(super) async fn present_evidence(api: &Arc<Api>, request: &mut Request) -> A
     Ok(reply::build_json(api.handle.get_label(), StatusCode::OK, EvidenceReply { outcome }))
 }
 
-fn verify_body(context: &Context, body: &[u8]) -> Result<CommitCertificate, ErrorReply> {
+fn verify_body(chain: &ConfigurationChain, body: &[u8]) -> Result<CommitCertificate, ErrorReply> {
     let text = crate::files::decode_text(body)
         .map_err(|error| build_request_error(format!("request body is not text: {error}")))?;
     let certificates = extract_certificates(&text).map_err(build_request_error)?;
@@ -46,11 +52,9 @@ fn verify_body(context: &Context, body: &[u8]) -> Result<CommitCertificate, Erro
         let count = certificates.len();
         build_request_error(format!("request body has {count} certificates; expected 1"))
     })?;
-    (context.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum)).map_err(
-        |error| {
-            build_request_error(format!("the certificate is not valid in this federation: {error}"))
-        },
-    )?;
+    chain.verify_certificate(&certificate).map_err(|error| {
+        build_request_error(format!("the certificate is not valid in this federation: {error}"))
+    })?;
     Ok(certificate)
 }
 

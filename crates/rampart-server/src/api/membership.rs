@@ -142,10 +142,21 @@ fn describe_proposals(state: &ControlState) -> ProposalsReply {
 fn describe_pending_change(state: &ControlState) -> String {
     let configuration = state.get_configuration();
     let pending = state.get_pending_change().expect("a proposal or request is pending");
-    if configuration.needs_new_coin(&pending.change) {
-        return "it changes members or server keys, and waits for the generation of a new coin \
-                key, which this release cannot perform"
-            .to_owned();
+    if let Some(generation) = &pending.key_generation {
+        let committee = generation.get_configuration().get_committee();
+        return match generation.get_selected() {
+            None => format!(
+                "it waits for {} dealings of the new coin key that {} of the next members have approved; it has {}",
+                committee.get_weak_quorum(),
+                committee.get_quorum(),
+                generation.count_qualified_dealings()
+            ),
+            Some(_) => format!(
+                "it waits for {} of the next members to have their coin shares and links; {} are ready",
+                committee.get_quorum(),
+                pending.ready_members.len()
+            ),
+        };
     }
     format!(
         "it waits for {} members that are current and implement protocol version {}; {} are ready",
@@ -175,7 +186,8 @@ fn describe_progress<'a>(
         Stage::Queued if state.get_pending_change().is_some() => {
             (StageName::Queued, "it waits for the end of the pending change".to_owned())
         }
-        Stage::Queued => {
+        Stage::Queued if !state.is_assignment_complete() => (StageName::Queued, "it waits until a quorum stores the data of the last change of members (the churn limit)".to_owned()),
+Stage::Queued => {
             (StageName::Queued, "it waits for the next day's change of requests".to_owned())
         }
         Stage::Pending => (StageName::Pending, describe_pending_change(state)),

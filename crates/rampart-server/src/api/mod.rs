@@ -46,7 +46,7 @@ use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, ErrorReply};
-use rampart_types::crypto::ServerSigner;
+
 use shares::{Lease, ShareTable};
 use std::sync::{Arc, Weak};
 use tokio::sync::mpsc;
@@ -54,8 +54,7 @@ use tokio::sync::mpsc;
 /// What all requests share.
 struct Api {
     handle: ServerHandle,
-    /// Signs statements of absence and automatic records. A mirror has none.
-    signer: Option<Arc<ServerSigner>>,
+
     limits: limits::ApiLimits,
     shares: Arc<ShareTable>,
     quotas: Arc<Mutex<quotas::Quotas>>,
@@ -84,7 +83,7 @@ struct Api {
 pub async fn serve(
     listeners: ApiListeners,
     handle: ServerHandle,
-    signer: Option<ServerSigner>,
+
     home: crate::Home,
     descriptor_count: usize,
     stream_runtime: tokio::runtime::Handle,
@@ -108,7 +107,7 @@ pub async fn serve(
         chunk_cache: Mutex::default(),
         read_pools: read_pool::ReadPools::new(worker_count)?,
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
-        signer: signer.map(Arc::new),
+
         worker_count,
         limits,
         handle,

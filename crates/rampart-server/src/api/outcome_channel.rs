@@ -15,6 +15,8 @@ struct ChannelState {
     /// The number of events whose outcome has not been sent.
     remaining_count: usize,
     is_checked: bool,
+    /// Whether the request should not wait for the remaining outcomes.
+    is_wait_ended: bool,
     outcome_waker: Option<Waker>,
     check_waker: Option<Waker>,
 }
@@ -44,6 +46,14 @@ impl OutcomeSender {
         self.update_state(|state| {
             state.is_checked = true;
             state.check_waker.take()
+        });
+    }
+
+    /// Makes the request answer as at its deadline.
+    pub fn end_wait(&self) {
+        self.update_state(|state| {
+            state.is_wait_ended = true;
+            state.outcome_waker.take()
         });
     }
 
@@ -95,10 +105,10 @@ impl OutcomeChannel {
         self.wait_until(|state| state.is_checked, |state| &mut state.check_waker)
     }
 
-    /// Waits until there are outcomes to take, or all have been taken.
+    /// Waits until there are outcomes to take, all have been taken, or the wait is ended.
     pub fn wait_for_outcomes(&self) -> impl Future<Output = ()> {
         self.wait_until(
-            |state| !state.outcomes.is_empty() || state.remaining_count == 0,
+            |state| !state.outcomes.is_empty() || state.remaining_count == 0 || state.is_wait_ended,
             |state| &mut state.outcome_waker,
         )
     }

@@ -175,6 +175,15 @@ impl PendingTable {
         events.into_iter().map(|pending| pending.event.clone()).collect()
     }
 
+    /// Removes all events, whose requests answer that the outcome is unknown.
+    pub fn abandon_events(&mut self) {
+        self.events.retain_values(|pending| {
+            pending.waiters.iter().for_each(|waiter| waiter.sender.end_wait());
+            false
+        });
+        self.byte_count = 0;
+    }
+
     /// Removes the event `id` and notifies its waiters.
     pub fn resolve_event(&mut self, id: &EventId, outcome: Outcome) {
         let waiters = self.remove_event(id).into_iter().flat_map(|pending| pending.waiters);

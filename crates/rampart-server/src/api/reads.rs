@@ -211,7 +211,7 @@ pub(super) async fn get_absence_statement(api: &Arc<Api>, request: &Request) -> 
         .map_err(|error| request::build_request_error(format!("ids is invalid: {error}")))?;
     request::check_range("the length of ids", ids.len() as u64, 1..=MAX_ABSENCE_ID_COUNT as u64)?;
     let message = "this server is no member, and signs no statement of absence";
-    let signer = api.signer.clone().ok_or(ErrorReply::new(ErrorCode::Unavailable, message))?;
+    let signer = api.handle.get_signer().ok_or(ErrorReply::new(ErrorCode::Unavailable, message))?;
     let from = parameters.from.map(|from| request::check_position("from", from)).transpose()?;
     // The lookups follow the snapshot, so they cover at least its entries.
     let snapshot = Snapshot::capture(&api.handle);

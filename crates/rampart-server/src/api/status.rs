@@ -9,8 +9,8 @@ use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
     HistoryStatus, Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES,
-    MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, RoundDiagnostics, ServerDiagnostics,
-    ServerState, Status,
+    MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, Role, RoundDiagnostics,
+    ServerDiagnostics, ServerState, Status,
 };
 use rampart_types::{EventKind, MAX_BODY_BYTES, ServerSet, encode};
 use std::{collections::BTreeMap, sync::Arc};
@@ -21,7 +21,8 @@ const MAX_EQUIVOCATION_PROOF_COUNT: usize = 64;
 pub(super) fn get_status(api: &Api) -> Reply {
     let handle = &api.handle;
     let (federation, snapshot) = (handle.get_federation(), Snapshot::capture(handle));
-    let (parameters, committee) = (federation.get_parameters(), federation.committee);
+    let (parameters, committee) =
+        (federation.get_parameters(), handle.get_configuration().get_committee());
     let (consensus, ledger) = (handle.get_consensus_status(), handle.get_ledger_status());
     let checkpoint = snapshot.certificate.as_ref().map(|certificate| certificate.checkpoint);
     let equivocators: ServerSet =
@@ -45,7 +46,10 @@ pub(super) fn get_status(api: &Api) -> Reply {
         server_index: handle.get_member_index(),
         member_count: committee.get_size(),
         server_count: committee.get_size(),
-        configuration_number: consensus.configuration_number,
+        configuration_number: match handle.get_role() {
+            Role::Member => consensus.configuration_number,
+            _ => handle.get_configuration().number,
+        },
         round: consensus.round,
         commit_index: checkpoint.map(|checkpoint| checkpoint.commit_index).unwrap_or_default(),
         log_root: checkpoint.map(|checkpoint| checkpoint.log_root),
@@ -116,12 +120,13 @@ pub(super) async fn get_diagnostics(api: &Arc<Api>, request: &Request) -> ApiRes
 }
 
 fn build_diagnostics(api: &Api) -> Reply {
-    let (federation, consensus) = (api.handle.get_federation(), api.handle.get_consensus_status());
+    let (configuration, consensus) =
+        (api.handle.get_configuration(), api.handle.get_consensus_status());
     let peers: BTreeMap<_, _> =
         api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
-    let servers = federation.committee.iter().map(|index| ServerDiagnostics {
+    let servers = configuration.iter_members().map(|(index, member)| ServerDiagnostics {
         index,
-        name: federation.get_member(index).name.clone(),
+        name: member.name.clone(),
         is_connected: peers.get(&index).is_none_or(|peer| peer.is_connected),
         mismatched_protocol_version: match peers.get(&index).and_then(|peer| peer.mismatch) {
             Some(PeerMismatch::Protocol(version)) => Some(version),

@@ -7,7 +7,7 @@ use rampart_core::{
     Timestamp,
     consensus::{Admission, ResumeCause},
 };
-use rampart_types::api::{CauseCode, ServerState, UpstreamDiagnostics};
+use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The limit on the servers that one message names.
@@ -27,6 +27,7 @@ pub(super) fn diagnose_server(
         diagnosis.add_cause(*code, format!("{reason}; {effect}"));
     } else {
         diagnosis.check_consensus();
+        diagnosis.check_membership();
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
@@ -131,6 +132,29 @@ impl Diagnosis<'_> {
         }
     }
 
+    fn check_membership(&mut self) {
+        let (code, message) = match self.handle.get_role() {
+            Role::Leaving => (
+                CauseCode::Leaving,
+                "this server is no member any more; keep it running until it reports `removed`, because the members may still need its data",
+            ),
+            Role::Removed => (
+                CauseCode::Removed,
+                "this server is no member any more; you may stop it and delete its home",
+            ),
+            Role::Mirror if !self.handle.uses_upstreams() => (
+                CauseCode::Joining,
+                "this server is no member yet; the members link to it once a proposal to add it has passed, and it then joins by itself",
+            ),
+            Role::Member if self.handle.get_ledger_status().is_share_missing => (
+                CauseCode::ShareMissing,
+                "this server derives its share of the coin key, or recovers it from its peers, and signs nothing until then",
+            ),
+            _ => return,
+        };
+        self.add_cause(code, message);
+    }
+
     fn check_resume(&mut self) {
         let federation = self.handle.get_federation();
         let (code, message) = match self.handle.get_consensus_status().resume_cause {
@@ -147,7 +171,7 @@ impl Diagnosis<'_> {
                      commits have stopped; for a data/ that was only moved, run `rampart \
                      confirm-intact`",
                     format_list(&servers),
-                    federation.committee.get_max_faulty()
+                    self.handle.get_configuration().get_committee().get_max_faulty()
                 );
                 (CauseCode::TooManyLostDisks, message)
             }
@@ -272,7 +296,7 @@ impl Diagnosis<'_> {
                 "this server has signed the end of day {}, and has {} of the {} required signatures",
                 progress.day,
                 progress.share_count,
-                self.handle.get_federation().committee.get_quorum()
+                self.handle.get_configuration().get_committee().get_quorum()
             );
             self.add_cause(CauseCode::DayOverdue, message);
         }
@@ -287,6 +311,13 @@ impl Diagnosis<'_> {
         let (code, message) = match (state, handle.get_ledger_status().catch_up_target) {
             (ServerState::Current, _) => return,
             _ if self.messages.contains_key(&CauseCode::DuplicateProcess) => return,
+            _ if [CauseCode::Removed, CauseCode::Leaving]
+                .iter()
+                .any(|it| self.messages.contains_key(it)) =>
+            {
+                return;
+            }
+            (ServerState::NoQuorum, _) if self.messages.contains_key(&CauseCode::Joining) => return,
             _ if view.staleness.is_none() && self.now < started_at + bound => {
                 (CauseCode::Starting, "this server connects to its peers and joins them".into())
             }
@@ -313,7 +344,12 @@ impl Diagnosis<'_> {
                 }
                 (CauseCode::Lagging, message)
             }
-            _ if self.messages.contains_key(&CauseCode::RecoveringDisk) => return,
+            _ if [CauseCode::RecoveringDisk, CauseCode::Joining, CauseCode::ShareMissing]
+                .iter()
+                .any(|it| self.messages.contains_key(it)) =>
+            {
+                return;
+            }
             _ if handle.get_consensus_status().is_waiting_for_absent_peers => {
                 let message = format!(
                     "no quorum signs yet, so this server waits up to {} s for absent servers, \
@@ -355,7 +391,7 @@ impl Diagnosis<'_> {
             "this server reaches {} of {} peers, and a quorum needs {}; unreachable servers: {}",
             peers.len() - unreachable.len(),
             peers.len(),
-            self.handle.get_federation().committee.get_quorum() - 1,
+            self.handle.count_peers().required_count,
             format_list(&unreachable)
         )
     }

@@ -60,10 +60,10 @@ impl Home {
         federation: &Federation,
         report_progress: ProgressHandler,
     ) -> Result<Option<LogReport>> {
-        let secrets = self.read_secrets()?;
-        let server = super::derive_identity(federation, &secrets)?;
+        let keys = self.read_member_keys()?;
+        let server = super::derive_identity(federation, &keys);
         let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
-        match self.lock_data(federation, &secrets) {
+        match self.lock_data(federation, &keys) {
             Err(error) if error.downcast_ref().is_some_and(is_busy) => {
                 self.prepare_migration(federation, server, report_progress)
             }

@@ -4,7 +4,7 @@ use super::Home;
 use crate::{Config, data_owner::OWNER_FILE_NAME, generate_seed};
 use anyhow::{Context as _, Result, ensure};
 use rampart_storage::{FileDisk, Storage, open_storage};
-use rampart_types::{Federation, api::ConfigurationsReply};
+use rampart_types::{Federation, Transition, api::ConfigurationsReply};
 use std::{path::PathBuf, sync::Arc};
 
 /// Salts the write-ahead log, which a mirror never writes.
@@ -13,12 +13,22 @@ const MIRROR_MEMBER_ID: u32 = u32::MAX;
 impl Home {
     /// Returns whether `config` names upstreams, and the home has no keys of a member.
     pub fn is_mirror(&self, config: &Config) -> bool {
-        !config.upstreams.is_empty() && !self.get_secrets_path().exists()
+        !config.upstreams.is_empty() && !self.has_member_keys()
     }
 
     /// Returns the path of `configurations.json`.
     pub fn get_chain_path(&self) -> PathBuf {
         self.directory.join("configurations.json")
+    }
+
+    /// Reads `configurations.json` without verifying it. A home without that file has an empty chain.
+    pub fn read_chain(&self) -> Result<Vec<Transition>> {
+        let path = self.get_chain_path();
+        if !path.exists() {
+            return Ok(Vec::new());
+        }
+        Ok(crate::files::read_json::<ConfigurationsReply>(&path, "chain of configurations")?
+            .configurations)
     }
 
     /// Replaces `configurations.json`.

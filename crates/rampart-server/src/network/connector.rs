@@ -141,6 +141,10 @@ impl Connector {
             Ok(connection) => self.add_link(connection),
             Err(error) => {
                 self.counters.failed_handshakes.inc();
+                // A joiner dials nobody, and learns the epoch from those that dial it.
+                if let HandshakeError::Epoch { peer, .. } = error {
+                    self.peers.set_mismatch(peer, error.get_mismatch());
+                }
                 Err(error)
             }
         }
@@ -206,7 +210,7 @@ impl Dialler {
         let Connector { peers, addresses, own_id, .. } = &*self.connector;
         let directory = peers.get_directory();
         let entry = Some(&directory.get_entries()[self.peer.as_usize()])
-            .filter(|it| it.is_dialled && it.id != *own_id)?;
+            .filter(|it| !it.identity_keys.is_empty() && it.id != *own_id)?;
         let configured =
             addresses.get(self.peer.as_usize()).filter(|it| it.0 == entry.id).map(|it| &it.1);
         match peers.get_announced_address(self.peer) {

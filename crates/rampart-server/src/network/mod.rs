@@ -146,7 +146,6 @@ impl Network {
     }
 
     /// Replaces the identity keys of later handshakes. There must be at least one.
-    #[cfg(test)]
     pub fn set_identity_seeds(&self, identity_seeds: &[[u8; 32]]) {
         self.identity.set_seeds(identity_seeds).expect("every seed is an Ed25519 key");
     }

@@ -6,7 +6,7 @@ use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
 use crate::{Config, EpochState, Home, ServerHandle, get_version, supervision, upstream};
 use anyhow::{Context as _, Result};
-use futures::future::join3;
+use futures::future::join4;
 use rampart_core::{Context, ledger::HaltReason};
 use rampart_storage::Storage;
 use rampart_types::{Epoch, crypto::FederationVerifier};
@@ -20,7 +20,7 @@ pub(super) async fn serve_until_signal(
     stream_runtime: tokio::runtime::Handle,
 ) -> Result<()> {
     let mut stop_signal = pin!(supervision::handle_signals(log_output)?);
-    let api_descriptor_count = raise_descriptor_limit(&config)?;
+    let api_descriptor_count = raise_descriptor_limit(0)?;
     let opening = spawn_blocking({
         let (home, config) = (home.clone(), config.clone());
         move || open_home(&home, &config)
@@ -44,22 +44,28 @@ pub(super) async fn serve_until_signal(
     );
 
     let health = Health::new(log_output.stall_detector.clone());
-    let handle = ServerHandle::new(context, config, log_reader, health)?;
+    let handle = ServerHandle::new(context, None, config, log_reader, health)?;
     // The ledger's reports have no reader.
     handle.0.inboxes.consensus.close();
     let drivers = Drivers::new(handle.clone(), None)?;
     if let Some(reason) = HaltReason::read_record(&log_store, federation.epoch)? {
         drivers.handle_ledger_halt(reason);
     }
-    let ledger_thread =
-        start_ledger(&drivers, &handle, home.clone(), log_store, maintenance, None, None)?;
+    let ledger_thread = start_ledger(
+        &drivers,
+        &handle,
+        home.clone(),
+        (log_store, home.read_chain()?),
+        maintenance,
+        None,
+        None,
+    )?;
     let result = tokio::select! {
-        result = crate::api::serve(listeners, handle.clone(), None, home.clone(), api_descriptor_count, stream_runtime) => {
+        result = crate::api::serve(listeners, handle.clone(), home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed").map(|()| None)
         }
         epoch = upstream::follow_upstreams(&handle) => Ok(Some(epoch)),
-        _ = join3(
-            monitor_health(handle.clone()),
+        _ = join4(super::membership::maintain_home(handle.clone(), home.clone(), drivers.clone()), monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
             supervision::notify_systemd(handle.clone(), home.get_data_directory()),
         ) => unreachable!("the monitors never return"),
@@ -68,9 +74,7 @@ pub(super) async fn serve_until_signal(
     drivers.stop();
     // Exiting without the thread is as safe as a crash.
     let _ = timeout(STOP_TIMEOUT, spawn_blocking(move || ledger_thread.join())).await;
-    let Some(epoch) = result? else { return Ok(()) };
-    home.write_epoch_state(federation.id, EpochState { epoch, ..EpochState::default() })?;
-    restart_process(epoch, log_output)
+    result?.map_or(Ok(()), |epoch| restart_in_epoch(home, &handle, epoch, log_output))
 }
 
 fn open_home(home: &Home, config: &Config) -> Result<(Context, Storage)> {
@@ -83,7 +87,16 @@ fn open_home(home: &Home, config: &Config) -> Result<(Context, Storage)> {
 }
 
 /// Replaces this process under its ID. The epoch is constant in a process, as it is for a member.
-fn restart_process(epoch: Epoch, log_output: &LogOutput) -> Result<()> {
+pub(super) fn restart_in_epoch(
+    home: &Home,
+    handle: &ServerHandle,
+    epoch: Epoch,
+    log_output: &LogOutput,
+) -> Result<()> {
+    home.write_epoch_state(
+        handle.get_federation().id,
+        EpochState { epoch, ..EpochState::default() },
+    )?;
     tracing::info!(%epoch, "the federation has resumed in a later epoch; restarting in it");
     log_output.flush_queue();
     let mut arguments = std::env::args_os();

@@ -124,7 +124,13 @@ impl Poller<'_> {
             self.send_link_event(index, LinkEvent::Connected);
         }
         if let Some(certificate) = certificate {
-            self.raise_target(certificate).await?;
+            if self.handle.get_chain().has_committee(&certificate.checkpoint.committee_digest) {
+                self.raise_target(certificate).await?;
+            } else {
+                // The ledger fetches the chain, and a later poll verifies the certificate.
+                let request = LedgerRequest::Observe(ServerIndex(index as u16), certificate);
+                self.handle.0.inboxes.ledger.push(LedgerInput::Request(request).into());
+            }
         }
         upstreams.table.lock().record_reply(index, reply.label, complete_until, now);
         publish_status(self.handle);
@@ -138,6 +144,10 @@ impl Poller<'_> {
         if key.0 < own_epoch {
             let error = format!("it is in epoch {}; expected epoch {own_epoch}", key.0);
             return Err(PollError(error, ERROR_RETRY_INTERVAL));
+        }
+        // That upstream is behind a transition.
+        if !self.handle.get_chain().is_current_checkpoint(&certificate.checkpoint) {
+            return Ok(());
         }
         let mut target = self.target.lock().await;
         let is_later_epoch = key.0 > own_epoch;
@@ -162,9 +172,9 @@ impl Poller<'_> {
         &self,
         certificate: Box<CommitCertificate>,
     ) -> Result<Box<CommitCertificate>, PollError> {
-        let verifier = self.handle.get_context().verifier.clone();
+        let chain = self.handle.get_chain();
         let verify = move || {
-            let result = verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
+            let result = chain.verify_certificate(&certificate);
             result.map(|()| certificate)
         };
         self.handle.0.workers.run_job(verify).await.map_err(|error| {

@@ -162,9 +162,10 @@ impl LogReader {
         &self,
         activated: &ActivatedChange,
     ) -> Result<Option<Transition>, StoreError> {
-        let record =
-            self.read_day_record(DayRecordKey::Transition(activated.final_time.position))?;
-        Ok(record.and_then(|it| activated.build_transition(borsh::from_slice(&it).ok()?)))
+        let record = self.read_day_record(DayRecordKey::Transition(activated.change.number))?;
+        let transition = record.and_then(|it| borsh::from_slice::<Transition>(&it).ok());
+        Ok(transition
+            .filter(|it| activated.matches_transition(it, &it.certificate.checkpoint.log_root)))
     }
 
     /// Iterates over all stored states in log order, with an error for each corrupt one.

@@ -145,6 +145,8 @@ impl Server<'_> {
             LedgerRequest::StartConfiguration(_) => unreachable!("the trace has one DAG"),
             LedgerRequest::CatchUp(_)
             | LedgerRequest::FindSaved(_)
+            | LedgerRequest::StopDag
+            | LedgerRequest::Observe(..)
             | LedgerRequest::SetFollower(_) => panic!("the server has fallen behind the trace"),
         }
     }

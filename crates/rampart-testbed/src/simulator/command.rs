@@ -34,6 +34,9 @@ pub struct SimulateArguments {
     /// Draws small segments, which the members seal.
     #[arg(long)]
     small_segments: bool,
+    /// Add, remove and replace members and rotate keys during each run
+    #[arg(long, conflicts_with_all = ["sustained", "control_events", "switches"])]
+    member_changes: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -87,6 +90,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         if arguments.switches {
             scenario = scenario.with_switches();
         }
+        if arguments.member_changes {
+            scenario = scenario.with_member_changes();
+        }
         if arguments.control_events {
             scenario = scenario.with_control_events();
         }
@@ -122,12 +128,13 @@ fn print_totals(runs: &[(u64, usize, RunSummary)]) {
         |get_value: fn(&RunSummary) -> u64| runs.iter().map(|run| get_value(&run.2)).sum::<u64>();
     println!("runs by committee size: {run_counts:?}");
     println!(
-        "{} actions, {} rounds, {} commits, {} entries, {} days",
+        "{} actions, {} rounds, {} commits, {} entries, {} days, {} changes",
         sum(|run| run.action_count),
         sum(|run| run.round.0),
         sum(|run| run.checkpoint.commit_index.0),
         sum(|run| run.checkpoint.log_size.0),
         sum(|run| run.checkpoint.day.0.into()),
+        sum(|run| run.configuration_number.0.into()),
     );
     if let Some((seed, _, run)) =
         runs.iter().max_by_key(|(seed, _, run)| (run.convergence_duration, seed))

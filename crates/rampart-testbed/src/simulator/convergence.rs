@@ -22,6 +22,7 @@ pub struct RunSummary {
     /// The times that the honest processes which still run have become followers.
     pub follower_entry_count: u64,
     pub round: Round,
+    pub configuration_number: rampart_types::ConfigurationNumber,
     /// The newest checkpoint that an honest server has served.
     pub checkpoint: Checkpoint,
 }
@@ -82,20 +83,21 @@ impl Simulation {
             day: self.checker.get_latest_day() + 1,
             log_size: Position(0),
         };
-        let mut servers =
+        let running_servers =
             self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
         let segment_count = self.list_segments().len() as u64;
-        let mut unprobed_servers = servers;
+        let mut unprobed_servers = running_servers;
         let step = self.scenario.consensus_config.round_interval;
-        loop {
-            servers -= self.checker.get_double_signers();
+        let servers = loop {
+            let servers =
+                (running_servers & self.get_members()) - self.checker.get_double_signers();
             let unmet_goal =
                 match self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal) {
                     None => (self.find_corrupt_log(servers)?)
                         .or_else(|| self.find_unsealed_segment(servers, segment_count)),
                     unmet_goal => unmet_goal,
                 };
-            let Some(unmet_goal) = unmet_goal else { break };
+            let Some(unmet_goal) = unmet_goal else { break servers };
             if self.get_time()
                 > healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
             {
@@ -105,12 +107,13 @@ impl Simulation {
             unprobed_servers =
                 unprobed.filter(|server| self.submit_event(*server).is_none()).collect();
             self.run_for(step)?;
-        }
+        };
         let views = servers.iter().filter_map(|server| self.get_view(server));
         Ok(RunSummary {
             duration: self.get_time(),
             convergence_duration: self.get_time() - healed_at,
             action_count: self.action_count,
+            configuration_number: self.checker.get_control_state().get_configuration().number,
             follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),
             checkpoint: self.checker.get_latest_checkpoint().expect("a commit is served"),
@@ -126,6 +129,9 @@ impl Simulation {
     ) -> Option<String> {
         if !unprobed_servers.is_empty() {
             return Some(format!("servers {unprobed_servers:?} admit an event"));
+        }
+        if !self.checker.get_control_state().is_assignment_complete() {
+            return Some("the assignment is complete".to_owned());
         }
         let obligations = self.workload.obligations.iter();
         for Obligation { server, event, .. } in obligations.filter(|it| servers.contains(it.server))
@@ -183,10 +189,10 @@ impl Simulation {
             let state = self.get_view(server).map_or("down".to_owned(), |view| {
                 let (consensus, day) = (&view.consensus, &view.ledger.day_progress);
                 format!(
-                    "{:?}, recovering {}, round {}, proposed {}, pending {}, commit {}, served {} \
+                    "{:?}, configuration {}, recovering {}, round {}, proposed {}, pending {}, commit {}, served {} \
                      (size {}), catch-up {:?}, queued {}, fresh {:?}, day {} (verified {}, signed \
                      {}, {} shares)",
-                    consensus.admission,
+                    consensus.admission, consensus.configuration_number,
                     consensus.is_recovering,
                     consensus.round,
                     view.proposed_round,

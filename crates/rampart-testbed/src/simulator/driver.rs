@@ -1,6 +1,7 @@
 //! Drives the two machines of a server, as the real runtime does.
 
 use super::checker::Violation;
+use super::keyring::SimulatedKeyring;
 use super::network::{draw_exponential, draw_uniform};
 use super::processor::{Processor, Work};
 use super::read_limits::ReadLimits;
@@ -13,11 +14,11 @@ use rampart_core::consensus::{
     ConsensusSetup, ConsensusStatus, VerificationJob,
 };
 use rampart_core::ledger::{
-    AccountRules, HaltReason, JobKind, Ledger, LedgerInput, LedgerJob, LedgerOutput, LedgerStore,
-    ServedBlock,
+    AccountRules, HaltReason, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerJob, LedgerOutput,
+    LedgerStore, ServedBlock,
 };
 use rampart_core::link::UplinkScheduler;
-use rampart_core::protocol::{LedgerReport, LedgerRequest, PendingWrite, WalRecord};
+use rampart_core::protocol::{Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::{AccountFile, OpenError, Storage, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
@@ -83,8 +84,11 @@ impl Simulation {
         let behaviours = scenario.liars.get(&server).cloned();
         let (liars, seed, onset_round) =
             (scenario.get_liar_set(), scenario.seed, scenario.onset_round);
+        let keys = self.keys.clone();
         let add_plan = move |mut context: Context| {
-            let plan = behaviours.as_ref().map(|behaviours| {
+            let plan = behaviours.as_ref().filter(|_| context.is_member()).map(|behaviours| {
+                let members = keys.get_members(context.federation.configuration.number);
+                let liars = liars.iter().filter_map(|liar| members.find_member(liar)).collect();
                 LiarPlan::new(behaviours, liars, &context, seed).with_onset_round(onset_round)
             });
             if let Some(plan) = &plan {
@@ -103,12 +107,12 @@ impl Simulation {
         if !wal_contents.records.iter().any(|it| matches!(it, WalRecord::Vertex { .. })) {
             consensus_config.recovery_grace_period = FOUNDING_GRACE_PERIOD;
         }
-        let (keys, first_dag) = (self.keys.clone(), (context.clone(), plan.clone()));
+        let (keys, first_plan) = (self.keys.clone(), plan.clone());
         let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
-            let ConsensusSetup { federation, config, wal, head, .. } = setup;
-            let (context, plan) = match federation.configuration.number.0 {
-                0 => (Context { federation, ..first_dag.0.clone() }, first_dag.1.clone()),
-                _ => add_plan(keys.create_context(federation, server)),
+            let ConsensusSetup { context, config, wal, head, .. } = setup;
+            let (context, plan) = match context.federation.configuration.number.0 {
+                0 => (context, first_plan.clone()),
+                _ => add_plan(context),
             };
             let consensus =
                 Consensus::new(context.clone(), config.clone(), wal, head, consensus_seed, now);
@@ -122,7 +126,7 @@ impl Simulation {
             ))
         };
         let setup = ConsensusSetup {
-            federation: context.federation.clone(),
+            context: context.clone(),
             config: consensus_config,
             wal: wal_contents,
             head,
@@ -130,9 +134,27 @@ impl Simulation {
         };
         let consensus = ConfigurationSwitch::new(setup, Box::new(create_machine), now);
         let consensus = MachineThread::new(Box::new(consensus));
+        let keyring = SimulatedKeyring {
+            keys: self.keys.clone(),
+            server,
+            own_events: self.checker.own_events.clone(),
+            corrupt_dealing_bytes: scenario
+                .member_changes
+                .as_ref()
+                .map_or(0, |it| it.count_corrupt_bytes(server)),
+        };
         let ledger = Ledger::new(
             context.clone(),
-            scenario.ledger_config.clone(),
+            LedgerConfig {
+                keyring: Some(Arc::new(keyring)),
+                known_transitions: if scenario.member_changes.is_some() {
+                    state.home_chain.clone()
+                } else {
+                    Vec::new()
+                },
+                reserved_peers: self.keys.member_ids[scenario.get_founder_count()..].into(),
+                ..scenario.ledger_config.clone()
+            },
             match &self.shared_data {
                 Some(shared_data) => shared_data.wrap_store(log_store),
                 None => Box::new(log_store),
@@ -353,7 +375,10 @@ impl Simulation {
         server: ServerIndex,
         status: ConsensusStatus,
     ) -> Result<(), Violation> {
-        let excluded_peers = status.equivocations.iter().map(|proof| proof.first.author).collect();
+        let get_author = |proof: &Equivocation| {
+            self.keys.get_members(status.configuration_number).get_peer(proof.first.author)
+        };
+        let excluded_peers = status.equivocations.iter().map(get_author).collect();
         self.checker.observe_bans(server, status.banned_peers | excluded_peers)?;
         if status.configuration_number
             != self.get_process(server).view.consensus.configuration_number
@@ -441,6 +466,16 @@ impl Simulation {
                 LedgerOutput::Served(served) => self.serve_block(server, &served)?,
                 LedgerOutput::Control(state) => {
                     self.get_process(server).view.control_state = Some(state)
+                }
+                LedgerOutput::Chain(chain) => {
+                    self.servers[server.as_usize()].home_chain =
+                        chain.list_transitions_after(Default::default()).into()
+                }
+                LedgerOutput::Peers(directory) => {
+                    self.get_process(server).view.peers = Some(directory);
+                    if self.scenario.member_changes.is_some() {
+                        self.update_links(server);
+                    }
                 }
                 LedgerOutput::Status(status) => {
                     self.checker

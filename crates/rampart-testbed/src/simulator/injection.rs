@@ -278,7 +278,7 @@ impl Simulation {
     fn can_lose_disk(&self, server: ServerIndex) -> bool {
         let mut faulty = self.checker.get_faulty_servers() | self.scenario.stopped_servers;
         faulty.insert(server);
-        faulty.len() <= self.scenario.committee.get_max_faulty()
+        faulty.len() <= self.scenario.get_min_committee().get_max_faulty()
             && self.intact_server != Some(server)
     }
 

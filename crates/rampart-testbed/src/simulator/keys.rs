@@ -5,29 +5,35 @@ use super::scenario::create_random;
 use super::{PlantedBug, Scenario};
 use crate::byzantine::{EventSigner, LIAR_ACCOUNT_INDEX};
 use parking_lot::Mutex;
-use rampart_core::Context;
+use rampart_core::{Context, link::PeerMap};
 use rampart_types::crypto::{
-    AccountSigner, FederationVerifier, ServerSecrets, ServerSigner, Signer, Verifier,
-    deal_federation,
+    AccountSigner, FederationVerifier, OperatorSecrets, ServerSecrets, ServerSigner, Signer,
+    Verifier, deal_federation,
 };
 use rampart_types::{
-    BlsPublicKey, Digest, Event, EventHeader, EventKind, Federation, GENESIS_VERSION, Genesis,
-    GenesisServer, IdentityKey, Nonce, Parameters, Position, Round, ServerIndex, Signature,
-    SignatureShare, Statement,
+    BlsPublicKey, ConfigurationNumber, Digest, Event, EventHeader, EventKind, Federation,
+    GENESIS_VERSION, Genesis, GenesisServer, IdentityKey, MemberId, Nonce, Parameters, Position,
+    Round, ServerIndex, Signature, SignatureShare, Statement,
 };
 use rand::RngExt;
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 /// A signer that remembers what each share signs, because share messages do not say.
-pub struct RecordingSigner {
+struct RecordingSigner {
     inner: Box<dyn Signer>,
-    statements: Arc<Mutex<HashMap<SignatureShare, Statement>>>,
+    statements: Statements,
 }
 
-impl RecordingSigner {
-    /// Returns the statement for which this signer made `share`.
-    pub fn find_statement(&self, share: &SignatureShare) -> Option<Statement> {
-        self.statements.lock().get(share).copied()
+/// The statement of each share that one server has signed.
+pub type Statements = Arc<Mutex<HashMap<SignatureShare, Statement>>>;
+
+fn create_verifier(model: Option<&ModelKeys>, federation: Arc<Federation>) -> Arc<dyn Verifier> {
+    match model {
+        Some(model) => Arc::new(model.with_federation(federation)),
+        None => Arc::new(FederationVerifier::new(federation).expect("dealt keys decode")),
     }
 }
 
@@ -52,12 +58,18 @@ impl Signer for RecordingSigner {
 pub struct Keys {
     pub federation: Arc<Federation>,
     pub verifier: Arc<dyn Verifier>,
-    pub signers: Vec<Arc<RecordingSigner>>,
+    pub statements: Arc<[Statements]>,
     /// The servers' identity keys, if they are real.
     pub identity_signers: Vec<AccountSigner>,
     model: Option<ModelKeys>,
-    /// Empty in the model scheme.
-    secrets: Arc<[ServerSecrets]>,
+    /// The founders' keys. Empty in the model scheme, unless members change.
+    pub secrets: Arc<[ServerSecrets]>,
+    /// The member ID of each server, also of those that are no founders.
+    pub member_ids: Arc<[MemberId]>,
+    /// The keys that each server has had, if they are real. The first are those of its ID.
+    pub operator_secrets: Arc<Mutex<Vec<Vec<OperatorSecrets>>>>,
+    /// The members of each configuration that some server has run.
+    pub configurations: Arc<Mutex<BTreeMap<ConfigurationNumber, (Digest, PeerMap)>>>,
 }
 
 /// Returns `genesis` in version 1 if that can express `parameters`. Coins depend on the federation
@@ -74,100 +86,153 @@ impl Keys {
     /// Derives the keys of `scenario` from its seed.
     pub fn generate(scenario: &Scenario) -> Self {
         let random = &mut create_random(scenario.seed, 1);
-        let record = |inner| Arc::new(RecordingSigner { inner, statements: Arc::default() });
+
         let create_federation = |genesis| {
             Arc::new(
                 Federation::new(select_lowest_version(genesis, &scenario.parameters))
                     .expect("scenario parameters are valid"),
             )
         };
-        if scenario.uses_real_cryptography {
-            let server_count = scenario.committee.get_size();
-            let (genesis, secrets) =
-                deal_federation(server_count, scenario.parameters.clone(), None, random);
-            let federation = create_federation(genesis);
-            let verifier = FederationVerifier::new(federation.clone()).expect("dealt keys decode");
-            let signers = secrets.iter().map(|secrets| {
-                record(Box::new(ServerSigner::new(&federation, secrets).expect("dealt keys match")))
-            });
-            let signers = signers.collect();
-            let identity_signers = secrets
-                .iter()
-                .map(|it| AccountSigner::from_seed(*it.get_identity_seed()))
-                .collect();
-            return Self {
-                federation,
-                verifier: Arc::new(verifier),
-                signers,
-                identity_signers,
-                model: None,
-                secrets: secrets.into(),
-            };
-        }
-        let create_member = |index| GenesisServer {
+        let create_member = |random: &mut rand_chacha::ChaCha8Rng, index| GenesisServer {
             name: format!("server-{index}"),
             identity_key: IdentityKey(random.random()),
             certificate_key: BlsPublicKey(random.random()),
             proof_of_possession: Default::default(),
             coin_key: Default::default(),
         };
-        let federation = create_federation(Genesis {
-            version: GENESIS_VERSION,
-            parameters: scenario.parameters.to_map(),
-            servers: scenario.committee.iter().map(create_member).collect(),
-            coin_public_key: Default::default(),
-            accounts: None,
-        });
-        let mut model = ModelKeys::new(federation.clone(), random.random());
-        model.accepts_forged_events =
-            scenario.planted_bug == Some(PlantedBug::SkipEventVerification);
-        let signers = scenario.committee.iter();
-        let signers = signers.map(|index| record(Box::new(model.create_signer(index)))).collect();
-        Self {
-            federation,
-            verifier: Arc::new(model.clone()),
-            signers,
-            identity_signers: Vec::new(),
-            model: Some(model),
-            secrets: Arc::default(),
-        }
-    }
-
-    /// Returns the context of every server, in index order.
-    pub fn create_contexts(&self) -> Vec<Context> {
-        let servers = self.federation.committee.iter().zip(&self.signers);
-        let create_context = |(own_index, signer): (_, &Arc<RecordingSigner>)| Context {
-            federation: self.federation.clone(),
-            own_index,
-            signer: signer.clone(),
-            verifier: self.verifier.clone(),
-        };
-        servers.map(create_context).collect()
-    }
-
-    /// Returns the context of server `own_index` in the configuration of `federation`.
-    pub fn create_context(&self, federation: Arc<Federation>, own_index: ServerIndex) -> Context {
-        let (inner, verifier): (Box<dyn Signer>, Arc<dyn Verifier>) = match &self.model {
-            Some(model) => {
-                let model = model.with_federation(federation.clone());
-                (Box::new(model.create_signer(own_index)), Arc::new(model))
-            }
-            None => {
-                let signer = ServerSigner::new(&federation, &self.secrets[own_index.as_usize()]);
-                let verifier = FederationVerifier::new(federation.clone());
+        let founder_count = scenario.get_founder_count();
+        let (genesis, secrets) =
+            if scenario.uses_real_cryptography || scenario.member_changes.is_some() {
+                deal_federation(founder_count, scenario.parameters.clone(), None, random)
+            } else {
+                let servers =
+                    scenario.committee.iter().map(|index| create_member(random, index)).collect();
+                let parameters = scenario.parameters.to_map();
                 (
-                    Box::new(signer.expect("dealt keys match")),
-                    Arc::new(verifier.expect("dealt keys decode")),
+                    Genesis {
+                        version: GENESIS_VERSION,
+                        parameters,
+                        servers,
+                        coin_public_key: Default::default(),
+                        accounts: None,
+                    },
+                    Vec::new(),
                 )
+            };
+        let federation = create_federation(genesis);
+        let model = (!scenario.uses_real_cryptography).then(|| {
+            let mut model = ModelKeys::new(federation.clone(), random.random());
+            model.accepts_forged_events =
+                scenario.planted_bug == Some(PlantedBug::SkipEventVerification);
+            model
+        });
+        let spare_secrets: Vec<_> = (founder_count..scenario.committee.get_size())
+            .map(|_| OperatorSecrets::generate(random))
+            .collect();
+        let founder_ids = federation.configuration.members.iter().map(|member| member.id);
+        let member_ids = founder_ids
+            .chain(spare_secrets.iter().map(|it| MemberId(it.derive_identity_key().0)))
+            .collect();
+        let operator_secrets =
+            secrets.iter().map(|it| it.get_operator_secrets().clone()).chain(spare_secrets);
+        let founders =
+            (federation.configuration.committee_digest, PeerMap::new(federation.committee.iter()));
+        Self {
+            verifier: create_verifier(model.as_ref(), federation.clone()),
+            statements: scenario.committee.iter().map(|_| Statements::default()).collect(),
+            identity_signers: secrets
+                .iter()
+                .map(|it| it.get_operator_secrets().to_account_signer())
+                .collect(),
+            operator_secrets: Arc::new(Mutex::new(operator_secrets.map(|it| vec![it]).collect())),
+            configurations: Arc::new(Mutex::new([(ConfigurationNumber(0), founders)].into())),
+            member_ids,
+            federation,
+            model,
+            secrets: secrets.into(),
+        }
+    }
+
+    /// Returns the context of every server in configuration 0, in index order.
+    pub fn create_contexts(&self) -> Vec<Context> {
+        let create_context = |server: ServerIndex| {
+            let (federation, verifier) = (self.federation.clone(), self.verifier.clone());
+            if !federation.committee.contains(server) {
+                return Context::for_non_member(federation, verifier);
             }
+            let signer = self.create_signer(
+                &federation,
+                (server, server),
+                self.secrets.get(server.as_usize()),
+            );
+            Context { federation, own_index: server, signer, verifier }
         };
-        let statements = self.signers[own_index.as_usize()].statements.clone();
+        (0..self.member_ids.len() as u16).map(ServerIndex).map(create_context).collect()
+    }
+
+    /// Returns the context of `server` as the member `own_index` of `federation`.
+    pub fn create_context(
+        &self,
+        federation: Arc<Federation>,
+        (server, own_index): (ServerIndex, ServerIndex),
+        secrets: Option<&ServerSecrets>,
+    ) -> Context {
+        let configuration = &federation.configuration;
+        let peers = PeerMap::new(configuration.members.iter().map(|it| self.find_server(&it.id)));
+        self.configurations
+            .lock()
+            .insert(configuration.number, (configuration.committee_digest, peers));
+        let signer = self.create_signer(&federation, (server, own_index), secrets);
         Context {
+            verifier: create_verifier(self.model.as_ref(), federation.clone()),
             federation,
             own_index,
-            signer: Arc::new(RecordingSigner { inner, statements }),
-            verifier,
+            signer,
         }
+    }
+
+    /// Real `secrets` must match `federation` in the model scheme too, which checks each generated coin.
+    fn create_signer(
+        &self,
+        federation: &Arc<Federation>,
+        (server, own_index): (ServerIndex, ServerIndex),
+        secrets: Option<&ServerSecrets>,
+    ) -> Arc<dyn Signer> {
+        let real_signer =
+            secrets.map(|it| ServerSigner::new(federation, it).expect("the keys match"));
+        let inner: Box<dyn Signer> = match &self.model {
+            Some(model) => {
+                Box::new(model.with_federation(federation.clone()).create_signer(own_index))
+            }
+            None => Box::new(real_signer.expect("the real scheme has keys")),
+        };
+        Arc::new(RecordingSigner { inner, statements: self.statements[server.as_usize()].clone() })
+    }
+
+    /// Returns the server with the member `id`.
+    pub fn find_server(&self, id: &MemberId) -> ServerIndex {
+        ServerIndex(
+            self.member_ids.iter().position(|it| it == id).expect("a server has that ID") as u16
+        )
+    }
+
+    /// Returns the keys of `server` with `identity_key`, if they are real.
+    pub fn find_secrets(
+        &self,
+        server: ServerIndex,
+        identity_key: &IdentityKey,
+    ) -> Option<OperatorSecrets> {
+        self.operator_secrets
+            .lock()
+            .get(server.as_usize())?
+            .iter()
+            .find(|it| it.derive_identity_key() == *identity_key)
+            .cloned()
+    }
+
+    /// Returns the servers that are the members of configuration `number`, which some server has run.
+    pub fn get_members(&self, number: ConfigurationNumber) -> PeerMap {
+        self.configurations.lock()[&number].1.clone()
     }
 
     /// Returns the signer of the liars' own events.

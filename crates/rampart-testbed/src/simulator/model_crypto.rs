@@ -3,10 +3,10 @@
 //! The verifier holds the secret, and liars get only their own [`Signer`], so they can neither
 //! forge a signature nor learn a coin without `f + 1` valid shares.
 
-use rampart_types::crypto::{InvalidShares, QuorumError, Signer, Verifier};
+use rampart_types::crypto::{InvalidShares, QuorumError, QuorumVerifier, Signer, Verifier};
 use rampart_types::{
-    AccountKey, BlsSignature, Digest, Event, Federation, QuorumSignature, Round, ServerIndex,
-    ServerSet, Signature, SignatureShare, Statement, Vertex,
+    AccountKey, BlsPublicKey, BlsSignature, Committee, Digest, Event, Federation, QuorumSignature,
+    Round, ServerIndex, ServerSet, Signature, SignatureShare, Statement, Vertex,
 };
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ enum Domain {
 pub struct ModelKeys {
     federation: Arc<Federation>,
     secret: [u8; 32],
+    /// Binds statements to the certificate keys of `federation`.
+    keys_suffix: Vec<u8>,
     /// Set by [`super::PlantedBug::SkipEventVerification`].
     pub accepts_forged_events: bool,
 }
@@ -44,12 +46,14 @@ fn bind_signer<const N: usize>(tag: &[u8; 32], signer: ServerIndex) -> [u8; N] {
 impl ModelKeys {
     /// Returns the keys that follow from `secret`.
     pub fn new(federation: Arc<Federation>, secret: [u8; 32]) -> Self {
-        Self { federation, secret, accepts_forged_events: false }
+        Self { federation, secret, keys_suffix: Vec::new(), accepts_forged_events: false }
     }
 
     /// Returns the same keys for another configuration.
     pub fn with_federation(&self, federation: Arc<Federation>) -> Self {
-        Self { federation, ..self.clone() }
+        let keys: Vec<_> =
+            federation.configuration.members.iter().map(|it| &it.certificate_key).collect();
+        Self { keys_suffix: self.compute_keys_suffix(&keys), federation, ..self.clone() }
     }
 
     /// Returns the signer of server `index`.
@@ -75,8 +79,32 @@ impl ModelKeys {
         Digest::compute_sha256(&[&self.secret[..16], &[domain as u8], message, suffix]).0
     }
 
+    /// The founders' keys add no bytes, so that each recorded seed keeps its signatures.
+    fn compute_keys_suffix(&self, keys: &[&BlsPublicKey]) -> Vec<u8> {
+        match self
+            .federation
+            .genesis
+            .servers
+            .iter()
+            .map(|it| &it.certificate_key)
+            .eq(keys.iter().copied())
+        {
+            true => Vec::new(),
+            false => Digest::compute_sha256(&keys.iter().map(|key| &key.0[..]).collect::<Vec<_>>())
+                .0
+                .into(),
+        }
+    }
+
     fn compute_statement_tag(&self, statement: &Statement) -> [u8; 32] {
-        self.compute_tag(Domain::Statement, &statement.build_message(&self.federation.id))
+        self.compute_suffixed_tag(statement, &self.keys_suffix)
+    }
+
+    fn compute_suffixed_tag(&self, statement: &Statement, keys_suffix: &[u8]) -> [u8; 32] {
+        self.compute_tag(
+            Domain::Statement,
+            &[&statement.build_message(&self.federation.id), keys_suffix].concat(),
+        )
     }
 
     fn compute_aggregate(&self, tag: &[u8; 32], signers: &[u8]) -> BlsSignature {
@@ -110,6 +138,22 @@ impl Signer for ModelSigner {
 
     fn sign_statement(&self, statement: &Statement) -> SignatureShare {
         SignatureShare(bind_signer(&self.keys.compute_statement_tag(statement), self.index))
+    }
+}
+
+impl QuorumVerifier for ModelKeys {
+    fn verify_quorum_of_keys(
+        &self,
+        certificate_keys: &[&BlsPublicKey],
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        quorum.decode_signers(
+            Committee::new(certificate_keys.len()).expect("the committee is valid"),
+        )?;
+        let tag = self.compute_suffixed_tag(statement, &self.compute_keys_suffix(certificate_keys));
+        let is_valid = quorum.signature == self.compute_aggregate(&tag, &quorum.signers);
+        is_valid.then_some(()).ok_or(QuorumError::InvalidSignature)
     }
 }
 
@@ -166,9 +210,6 @@ impl Verifier for ModelKeys {
         statement: &Statement,
         quorum: &QuorumSignature,
     ) -> Result<(), QuorumError> {
-        quorum.decode_signers(self.federation.committee)?;
-        let tag = self.compute_statement_tag(statement);
-        let is_valid = quorum.signature == self.compute_aggregate(&tag, &quorum.signers);
-        is_valid.then_some(()).ok_or(QuorumError::InvalidSignature)
+        self.federation.configuration.verify_quorum(self, statement, quorum)
     }
 }

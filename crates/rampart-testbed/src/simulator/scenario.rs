@@ -146,6 +146,8 @@ pub struct Scenario {
     pub control_events_per_second: f64,
     /// See [`Self::with_switches`].
     pub switch_count: u32,
+    /// See [`Self::with_member_changes`]. Without it, every server of `committee` is a founder.
+    pub member_changes: Option<super::MemberChanges>,
     pub faults: Vec<Fault>,
     /// The time at which all faults end. Liars and the adversarial scheduler continue.
     pub fault_duration: Duration,
@@ -236,6 +238,7 @@ impl Scenario {
             },
             control_events_per_second: 0.0,
             switch_count: 0,
+            member_changes: None,
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,
             phases: Vec::new(),

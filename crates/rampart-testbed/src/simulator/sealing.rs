@@ -45,13 +45,15 @@ impl Simulation {
     /// Lets a running server submit the `seal` record that its certified state lacks. A liar
     /// attests to another table.
     pub(super) fn submit_seal_record(&mut self, server: ServerIndex) {
-        let key = self.keys.federation.get_member(server).identity_key;
+        let member_id = self.keys.member_ids[server.as_usize()];
         let view =
             self.get_view(server).filter(|it| it.consensus.admission != Admission::Unavailable);
         let record = view.and_then(|view| {
             let (number, mut seal) = view.ledger.sealing.attested_seal?;
             seal.table_digest.0[0] ^= u8::from(self.scenario.liars.contains_key(&server));
-            view.control_state.as_ref()?.find_missing_seal_record(&key, (number, seal))
+            let state = view.control_state.as_ref()?;
+            let member = state.get_configuration().members.iter().find(|it| it.id == member_id)?;
+            state.find_missing_seal_record(&member.identity_key, (number, seal))
         });
         let Some(record) = record else { return };
         let (now, interval) = (self.get_time(), self.scenario.consensus_config.round_interval);
@@ -131,7 +133,8 @@ impl Simulation {
     ) -> Option<String> {
         // Slow servers or double signers leave no quorum of honest records.
         if !self.scenario.has_small_segments()
-            || servers.len() < self.scenario.committee.get_quorum()
+            || servers.len()
+                < self.checker.get_control_state().get_configuration().get_committee().get_quorum()
         {
             return None;
         }

@@ -91,6 +91,7 @@ pub struct ProcessView {
     pub ledger: LedgerStatus,
     /// The certified control state, once the ledger has restored it.
     pub control_state: Option<std::sync::Arc<rampart_core::ledger::control::ControlState>>,
+    pub peers: Option<std::sync::Arc<rampart_core::link::PeerDirectory>>,
     /// The checkpoint of the served log.
     pub served: Option<Checkpoint>,
     /// The last checkpoint that the ledger has executed.
@@ -216,6 +217,8 @@ pub struct Server {
     pub power_lost_at: Option<Duration>,
     /// A copy of the disk, and the last round that the server had sent when it was made.
     pub backup: Option<(MemoryDisk, Round)>,
+    /// The copy of the chain that outlasts the disk.
+    pub home_chain: Vec<rampart_types::Transition>,
 }
 
 impl Server {
@@ -237,6 +240,7 @@ impl Server {
             armed_crash: None,
             power_lost_at: None,
             backup: None,
+            home_chain: Vec::new(),
         }
     }
 }

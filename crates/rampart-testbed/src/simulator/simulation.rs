@@ -117,7 +117,7 @@ impl Simulation {
             shared_data: scenario.shares_data.then(|| SharedData::new(&keys.federation)),
             scheduler,
             workload: Workload::new(&scenario, create_random(seed, 5)),
-            checker: Checker::new(&scenario, keys.federation.clone(), keys.verifier.clone()),
+            checker: Checker::new(&scenario, keys.clone()),
             control_load: None,
             switch_load: None,
             sent_messages: None,

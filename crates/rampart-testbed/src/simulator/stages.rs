@@ -49,8 +49,11 @@ impl StageIndex {
                     }
                 }
                 ConsensusMessage::CheckpointShare { share, .. } => {
-                    let signer = &simulation.keys.signers[sent.sender.as_usize()];
-                    if let Some(Statement::Checkpoint(checkpoint)) = signer.find_statement(share) {
+                    let statement = simulation.keys.statements[sent.sender.as_usize()]
+                        .lock()
+                        .get(share)
+                        .copied();
+                    if let Some(Statement::Checkpoint(checkpoint)) = statement {
                         // Before round `gc_depth`, the GC round does not identify the commit's round.
                         let round = match checkpoint.gc_round {
                             Round(0) => Round(0),

@@ -8,7 +8,7 @@ use rampart_core::ledger::control::Stage;
 use rampart_types::crypto::verify_events;
 use rampart_types::{
     AccountKey, Action, EventHeader, EventKind, Nonce, ParameterValue, Record, ServerIndex,
-    VerifiedEvent, encode,
+    ServerSet, VerifiedEvent, encode,
 };
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -27,7 +27,7 @@ const PARAMETER_VALUES: [(&str, &[u64]); 8] = [
 ];
 
 pub(super) struct SwitchLoad {
-    random: ChaCha8Rng,
+    pub random: ChaCha8Rng,
     /// The actions of the next change, in place of random ones.
     scripted_actions: Option<Vec<Action>>,
 }
@@ -48,10 +48,15 @@ fn build_action(name: &str, value: u64) -> Action {
 impl Simulation {
     /// Makes the members activate one further configuration, with `parameters`.
     pub fn change_parameters(&mut self, parameters: &[(&str, u64)]) {
+        self.start_scripted_change(
+            parameters.iter().map(|(name, value)| build_action(name, *value)).collect(),
+        );
+    }
+
+    pub(super) fn start_scripted_change(&mut self, actions: Vec<Action>) {
         self.scenario.switch_count =
             self.checker.get_control_state().get_configuration().number.0 + 1;
-        let actions = parameters.iter().map(|(name, value)| build_action(name, *value));
-        self.start_switch_load().scripted_actions = Some(actions.collect());
+        self.start_switch_load().scripted_actions = Some(actions);
     }
 
     pub(super) fn start_switch_load(&mut self) -> &mut SwitchLoad {
@@ -83,21 +88,33 @@ impl Simulation {
     fn find_missing_record(&mut self, server: ServerIndex) -> Option<Record> {
         let view = self.get_view(server).filter(|it| it.consensus.admission == Admission::Open)?;
         let state = view.control_state.clone()?;
+        let configuration = state.get_configuration();
+        let own_index = configuration.find_member(&self.keys.member_ids[server.as_usize()])?;
         if state.get_pending_change().is_some() {
-            return state
-                .find_missing_ready_record(&self.keys.federation.get_member(server).identity_key);
+            return state.find_missing_ready_record(
+                &configuration.members[own_index.as_usize()].identity_key,
+            );
         }
         if self.workload.is_stopped
             || state.get_configuration().number.0 >= self.scenario.switch_count
         {
             return None;
         }
-        let proposer =
-            (self.scenario.get_honest_set() - self.scenario.stopped_servers).iter().next()?;
-        let proposal = state.get_proposals().get(&self.keys.federation.get_member(proposer).id);
+        let members: ServerSet =
+            configuration.members.iter().map(|it| self.keys.find_server(&it.id)).collect();
+        let proposer = (members & (self.scenario.get_honest_set() - self.scenario.stopped_servers))
+            .iter()
+            .next()?;
+        let proposal = state.get_proposals().get(&self.keys.member_ids[proposer.as_usize()]);
         if let Some(proposal) = proposal.filter(|it| it.progress.stage == Stage::Voting) {
             let vote = Record::Vote { proposal_id: proposal.id, is_yes: true };
-            return (!proposal.yes_votes.contains(server)).then_some(vote);
+            return (!proposal.yes_votes.contains(own_index)).then_some(vote);
+        }
+        if server == proposer
+            && self.scenario.member_changes.is_some()
+            && self.switch_load.as_ref()?.scripted_actions.is_none()
+        {
+            return self.draw_member_record(server, &state);
         }
         let SwitchLoad { random, scripted_actions } =
             self.switch_load.as_mut().filter(|_| server == proposer)?;
@@ -123,15 +140,18 @@ impl Simulation {
         server: ServerIndex,
         record: &Record,
     ) -> Option<VerifiedEvent> {
+        let configuration = self.checker.get_control_state().get_configuration();
+        let own_index = configuration.find_member(&self.keys.member_ids[server.as_usize()])?;
+        let identity_key = configuration.members[own_index.as_usize()].identity_key;
         let header = EventHeader {
-            account: AccountKey(self.keys.federation.get_member(server).identity_key.0),
+            account: AccountKey(identity_key.0),
             kind: EventKind::Control,
             expiry_position: self.get_process(server).view.get_served_size()
                 + self.scenario.parameters.replay_window,
             nonce: Nonce(self.start_switch_load().random.random()),
         };
-        let signer = self.keys.identity_signers.get(server.as_usize());
-        let event = self.keys.sign_header(&header, &encode(record), signer);
+        let signer = self.keys.find_secrets(server, &identity_key).map(|it| it.to_account_signer());
+        let event = self.keys.sign_header(&header, &encode(record), signer.as_ref());
         let event = verify_events(&*self.keys.verifier, vec![event]).pop()??;
         self.checker.observe_submission(&event);
         Some(event)

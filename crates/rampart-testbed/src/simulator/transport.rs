@@ -95,7 +95,7 @@ impl Simulation {
         envelope: Envelope,
     ) -> Result<(), Violation> {
         let (recipients, time) = (envelope.recipients, self.get_time());
-        if recipients.contains(sender) || !recipients.is_subset(&self.keys.federation.members) {
+        if recipients.contains(sender) || !recipients.is_subset(&self.scenario.committee.to_set()) {
             let reason = format!("recipients are {recipients:?}");
             return Err(Violation::InvalidMessage { sender, reason });
         }
@@ -221,8 +221,8 @@ impl Simulation {
                 process.view.proposed_round = process.view.proposed_round.max(vertex.round);
             }
         }
-        let signer = &self.keys.signers[sender.as_usize()];
-        self.checker.observe_message(self.queue.get_time(), sender, message, signer)
+
+        self.checker.observe_message(self.queue.get_time(), sender, message)
     }
 
     fn transmit(&mut self, transmission: Transmission) {
@@ -309,6 +309,7 @@ impl Simulation {
             let accepts_link = |server, peer| {
                 self.get_view(server)
                     .is_some_and(|view| !view.consensus.banned_peers.contains(peer))
+                    && self.knows_peer(server, peer)
             };
             let is_connected = accepts_link(server, peer)
                 && accepts_link(peer, server)

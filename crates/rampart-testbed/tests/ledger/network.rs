@@ -308,8 +308,14 @@ impl Network {
             LedgerOutput::Report(
                 LedgerReport::Downloaded { .. }
                 | LedgerReport::Configuration { .. }
-                | LedgerReport::Evidence(_),
-            ) => {}
+                | LedgerReport::Evidence(_)
+                | LedgerReport::Member(_)
+                | LedgerReport::KeysRetiring
+                | LedgerReport::Records(_)
+                | LedgerReport::Unsigned(_),
+            )
+            | LedgerOutput::Chain(_)
+            | LedgerOutput::Peers(_) => {}
             LedgerOutput::Halted(reason) => process.halt_reason = Some(reason),
         }
     }

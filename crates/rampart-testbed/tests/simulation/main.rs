@@ -16,6 +16,7 @@ mod latency_limits;
 mod lies;
 mod log_damage;
 mod lost_disks;
+mod members;
 mod partial_batches;
 mod puppet;
 mod queues;

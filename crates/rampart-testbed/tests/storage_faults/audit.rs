@@ -212,6 +212,17 @@ impl Disk for GrowingDisk {
     }
 }
 
+impl rampart_types::crypto::QuorumVerifier for SignerCountVerifier {
+    fn verify_quorum_of_keys(
+        &self,
+        _: &[&rampart_types::BlsPublicKey],
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        self.verify_quorum(statement, quorum)
+    }
+}
+
 impl Verifier for SignerCountVerifier {
     fn verify_quorum(&self, _: &Statement, quorum: &QuorumSignature) -> Result<(), QuorumError> {
         quorum.decode_signers(build_federation(REPLAY_WINDOW).committee).map(drop)

@@ -75,6 +75,14 @@ define_cause_codes! {
     PeerProtocolMismatch = "peer_protocol_mismatch", Warning;
     /// Some peer addresses answer with another key or another genesis file.
     PeerIdentityMismatch = "peer_identity_mismatch", Warning;
+    /// The server has keys, and is no member yet.
+    Joining = "joining", Warning;
+    /// The server is no member any more, and the members may still need its data.
+    Leaving = "leaving", Warning;
+    /// The server is no member any more, and may stop.
+    Removed = "removed", Warning;
+    /// The member lacks its share of the coin key.
+    ShareMissing = "share_missing", Warning;
     /// Some peers are in another epoch.
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
     /// Some upstreams of a mirror do not answer, or send invalid certificates.

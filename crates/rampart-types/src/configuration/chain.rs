@@ -105,6 +105,12 @@ pub struct ConfigurationChain {
     latest: Configuration,
 }
 
+impl std::fmt::Debug for ConfigurationChain {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "ConfigurationChain({})", self.latest.number)
+    }
+}
+
 impl ConfigurationChain {
     /// Returns the chain that has only `genesis_configuration`.
     pub fn new(genesis_configuration: Configuration, verifier: Arc<dyn QuorumVerifier>) -> Self {
@@ -152,6 +158,28 @@ impl ConfigurationChain {
         self.signer_sets.push(SignerSet::new(&self.latest, &signers.certificate_keys));
         self.transitions.push(transition);
         Ok(())
+    }
+
+    /// Returns whether any configuration of the chain has `committee_digest`.
+    pub fn has_committee(&self, committee_digest: &Digest) -> bool {
+        self.signer_sets.iter().rev().any(|it| it.committee_digest == *committee_digest)
+    }
+
+    /// Returns the transition that last changed members or server keys.
+    pub fn find_last_handover(&self) -> Option<&Transition> {
+        self.transitions.iter().rev().find(|it| it.change.dealings_digest.is_some())
+    }
+
+    /// Returns whether only keys that are not retired could certify `checkpoint` or one that differs
+    /// from it: it names the newest members, or it is the transition to them.
+    pub fn is_current_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let index = checkpoint.commit_index;
+        checkpoint.committee_digest == self.latest.committee_digest
+            || self.find_last_handover().is_some_and(|it| {
+                it.certificate.checkpoint == *checkpoint
+                    || (it.matches_checkpoint(checkpoint)
+                        && index == index.get_epoch().get_start_index())
+            })
     }
 
     /// Checks that `checkpoint` names the members that must sign it.

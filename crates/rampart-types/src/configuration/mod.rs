@@ -2,14 +2,17 @@
 
 mod assignment;
 mod chain;
+mod chain_verifier;
 
 pub use assignment::*;
 pub use chain::*;
+pub use chain_verifier::ChainVerifier;
 
+use crate::crypto::{QuorumError, QuorumVerifier};
 use crate::{
     AccountKey, BlsPublicKey, BlsSignature, Committee, ConfigurationNumber, Digest, Genesis,
     GenesisError, GenesisServer, IdentityKey, MAX_SERVER_COUNT, MemberId, ParameterMap,
-    ParameterValue, ServerIndex, encode,
+    ParameterValue, QuorumSignature, ServerIndex, Statement, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -160,6 +163,17 @@ impl Configuration {
     /// Returns the index of the member with `id`.
     pub fn find_member(&self, id: &MemberId) -> Option<ServerIndex> {
         self.iter_members().find(|(_, member)| member.id == *id).map(|(index, _)| index)
+    }
+
+    /// Checks that a quorum of the members signed `statement`.
+    pub fn verify_quorum(
+        &self,
+        verifier: &dyn QuorumVerifier,
+        statement: &Statement,
+        quorum: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        let keys: Vec<_> = self.members.iter().map(|member| &member.certificate_key).collect();
+        verifier.verify_quorum_of_keys(&keys, statement, quorum)
     }
 
     /// Iterates over the members with their indexes.

@@ -4,7 +4,7 @@ use crate::ServerIndex;
 use blst::{MultiPoint, min_sig::Signature};
 use commonware_codec::EncodeFixed;
 use commonware_cryptography::bls12381::primitives::group::Scalar;
-use commonware_math::algebra::{Field, Ring};
+use commonware_math::algebra::{Additive, Field, Ring};
 
 const SCALAR_BITS: usize = 255;
 /// Factors are at most `MAX_SERVER_COUNT = 2^10`, so this many fit in a `u128`.
@@ -27,6 +27,19 @@ pub(super) fn interpolate_signature(
         little_endian_scalars.extend(coefficient.encode_fixed::<32>().into_iter().rev());
     }
     signatures.mult(&little_endian_scalars, SCALAR_BITS).to_signature()
+}
+
+/// Returns the share of `server` on the polynomial through the `shares` of distinct other servers.
+pub(super) fn interpolate_share(server: ServerIndex, shares: &[(ServerIndex, Scalar)]) -> Scalar {
+    let get_point = |server| Scalar::from_u64(get_evaluation_point(server));
+    shares.iter().fold(Scalar::zero(), |sum, (holder, share)| {
+        let (mut numerator, mut denominator) = (share.clone(), Scalar::one());
+        for (other, _) in shares.iter().filter(|(other, _)| other != holder) {
+            numerator *= &(get_point(server) - &get_point(*other));
+            denominator *= &(get_point(*holder) - &get_point(*other));
+        }
+        sum + &(numerator * &denominator.inv())
+    })
 }
 
 /// Returns `prod(x_j) / (x_i * prod(x_j - x_i for j != i))` for each `i`, with one inversion.

@@ -45,7 +45,7 @@ pub trait Signer: Send + Sync {
 }
 
 /// A federation's public keys. Every result is a function of the arguments alone.
-pub trait Verifier: Send + Sync {
+pub trait Verifier: QuorumVerifier {
     /// Returns the ascending indexes of the `vertices` whose signature is invalid.
     /// Every author must be a member of the committee.
     fn find_invalid_vertices(&self, vertices: &[&Vertex]) -> Vec<usize>;

@@ -7,7 +7,7 @@ use commonware_math::algebra::{Additive, Random};
 use rand::CryptoRng;
 
 /// The size of an uncompressed point. Decoding it needs no square root.
-const POINT_BYTES: usize = 192;
+pub(super) const POINT_BYTES: usize = 192;
 
 /// Random nonzero coefficients, the constant first.
 pub(super) struct SecretPolynomial(Vec<Scalar>);
@@ -72,6 +72,6 @@ impl Commitment {
 }
 
 /// The default public key is the point at infinity.
-fn multiply_generator(scalar: &Scalar) -> PublicKey {
+pub(super) fn multiply_generator(scalar: &Scalar) -> PublicKey {
     BlsSecretKey::from_scalar(scalar).map(|key| key.0.sk_to_pk()).unwrap_or_default()
 }

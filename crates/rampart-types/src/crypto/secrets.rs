@@ -83,6 +83,22 @@ impl OperatorSecrets {
         Self { version: Version, identity_seed, certificate_key }
     }
 
+    /// Returns the RFC 8032 seed of the identity key, which also authenticates TLS links.
+    pub fn get_identity_seed(&self) -> &[u8; 32] {
+        &self.identity_seed
+    }
+
+    /// Returns these keys with the certificate key of `other`. A leaving member deletes its own so (M9).
+    #[must_use]
+    pub fn replace_certificate_key(self, other: Self) -> Self {
+        Self { certificate_key: other.certificate_key, ..self }
+    }
+
+    /// Returns the public certificate key.
+    pub fn derive_certificate_key(&self) -> BlsPublicKey {
+        self.certificate_key.derive_public_key()
+    }
+
     /// Returns the public identity key.
     pub fn derive_identity_key(&self) -> IdentityKey {
         IdentityKey(self.derive_signing_key().get_public_key())
@@ -115,6 +131,11 @@ impl ServerSecrets {
     /// Returns the RFC 8032 seed of the identity key, which also authenticates TLS links.
     pub fn get_identity_seed(&self) -> &[u8; 32] {
         &self.operator.identity_seed
+    }
+
+    /// Returns the keys without the coin share.
+    pub fn get_operator_secrets(&self) -> &OperatorSecrets {
+        &self.operator
     }
 
     /// Returns the public keys as they appear in genesis.

@@ -60,6 +60,11 @@ impl ServerSigner {
         super::AccountSigner::from_seed(self.identity_key.get_seed())
     }
 
+    /// Returns the public identity key.
+    pub fn get_identity_key(&self) -> IdentityKey {
+        IdentityKey(self.identity_key.get_public_key())
+    }
+
     /// Returns the member's index in the configuration.
     pub fn get_server_index(&self) -> ServerIndex {
         self.server_index

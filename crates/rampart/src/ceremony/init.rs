@@ -1,14 +1,13 @@
 //! `rampart init`: an operator's home, keys and descriptor.
 
 use super::directory::write_public_json;
-use crate::commands::init_mirror::{MirrorArguments, create_mirror};
+use crate::commands::init_mirror::{MirrorArguments, create_later_home, create_mirror};
 use crate::output::Output;
 use anyhow::{Context, Result};
 use clap::Args;
-use rampart_server::{Config, Home, PeerAddress, files, generate_seed};
+use rampart_server::{Config, Home, MemberKeys, PeerAddress, files};
 use rampart_types::crypto::{OperatorSecrets, ceremony::Descriptor};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+
 use serde_json::json;
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -22,18 +21,18 @@ pub struct InitArguments {
     #[arg(long)]
     home: PathBuf,
     /// The server's public name
-    #[arg(long, required_unless_present = "upstreams", conflicts_with = "upstreams")]
+    #[arg(long, required_unless_present = "upstreams", requires = "address")]
     name: Option<String>,
     /// Where the other servers reach this one
     #[arg(
         long,
         value_name = "HOST:PORT",
         required_unless_present = "upstreams",
-        conflicts_with = "upstreams"
+        requires = "name"
     )]
     address: Option<PeerAddress>,
     /// Where to accept other servers [default: every interface, on the port of --address]
-    #[arg(long, value_name = "IP:PORT", conflicts_with = "upstreams")]
+    #[arg(long, value_name = "IP:PORT", requires = "address")]
     peer_listen_address: Option<SocketAddr>,
     /// Where to accept clients
     #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api_listen_address)]
@@ -49,18 +48,36 @@ pub fn run_init(arguments: InitArguments, output: Output) -> Result<()> {
     let Some((name, address)) = name.zip(address) else {
         return create_mirror(home, api_listen_address, mirror, output);
     };
-    let secrets = OperatorSecrets::generate(&mut ChaCha20Rng::from_seed(generate_seed()?));
-    let descriptor = Descriptor::sign(name, address.to_string(), &secrets)?;
+    let keys = MemberKeys::generate(None)?;
+    let descriptor = Descriptor::sign(name, address.to_string(), &keys.secrets)?;
     let listen_address = peer_listen_address.unwrap_or_else(|| select_listen_address(&address));
-    let home = Home::create(home, &Config::new(listen_address, api_listen_address, Vec::new()))?;
-    files::create_secret_file(&get_secrets_path(&home), &serde_json::to_vec_pretty(&secrets)?)?;
+    let (config, is_joiner) = (
+        Config::new(listen_address, api_listen_address, Vec::new()),
+        mirror.genesis_path.is_some(),
+    );
+    let home = if is_joiner {
+        let (home, _) = create_later_home(home, config, mirror)?;
+        home.write_member_keys(&keys)?;
+        home
+    } else {
+        let home = Home::create(home, &config)?;
+        files::create_secret_file(
+            &get_secrets_path(&home),
+            &serde_json::to_vec_pretty(&keys.secrets)?,
+        )?;
+        home
+    };
+    let advice = match is_joiner {
+        true => " Start the server, and ask a member to propose it.",
+        false => "",
+    };
     let descriptor_path = home.get_directory().join("descriptor.json");
     write_public_json(&descriptor_path, &descriptor)?;
     let identity_key = descriptor.content.identity_key;
     output.print_result(
         &json!({ "descriptor": descriptor_path, "identity_key": identity_key }),
         format_args!(
-            "Identity key: {identity_key}\nKeep {} secret, and back it up.\nPublish {}.",
+            "Identity key: {identity_key}\nKeep {} secret, and back it up.\nPublish {}.{advice}",
             home.get_keys_directory().display(),
             descriptor_path.display(),
         ),

@@ -1,29 +1,41 @@
 //! Adds a server to a development cluster.
 
+use super::supervisor::fetch_status;
 use super::{Cluster, PortRange, ServerProcess, ServerRecord, create::link_file};
 use super::{find_free_ports, probe_port};
 use anyhow::{Context, Result, ensure};
-use rampart_server::{Config, Home};
-use rampart_types::ServerIndex;
+use rampart_server::{Config, Home, MemberKeys};
+use rampart_types::{ServerIndex, api::Role};
 use std::net::{Ipv4Addr, SocketAddr};
 
 /// A mirror stays `current` while a majority of these runs. Each one costs it a poll for each commit.
 const MAX_MIRROR_UPSTREAM_COUNT: usize = 5;
 
-/// Creates the home of a mirror of the running members, and appends it to `cluster`. Its ports are
-/// reserved while the result lives.
-pub fn create_mirror_home(cluster: &mut Cluster) -> Result<Option<PortRange>> {
+/// Returns the running servers of `cluster` that are members, with their API URLs.
+pub async fn list_running_members(cluster: &Cluster) -> Result<Vec<(Home, String)>> {
     let mut members = Vec::new();
-    for server in &cluster.servers {
-        let home = Home::new(&server.home);
-        if home.get_secrets_path().exists() && ServerProcess::find(&server.home)?.is_some() {
-            members.push((home, server.api_url.clone()));
+    for ServerRecord { home, api_url, .. } in &cluster.servers {
+        if ServerProcess::find(home)?.is_some()
+            && fetch_status(api_url).await.is_ok_and(|it| it.body.role == Role::Member)
+        {
+            members.push((Home::new(home), api_url.clone()));
         }
     }
     ensure!(
         !members.is_empty(),
         "no member of the cluster runs; start it with `rampart cluster up`"
     );
+    Ok(members)
+}
+
+/// Creates the home of a mirror of the running `members`, or with `has_keys` of a joiner, and appends
+/// it to `cluster`. Its ports are reserved while the result lives.
+pub fn create_added_home(
+    cluster: &mut Cluster,
+    members: &[(Home, String)],
+    has_keys: bool,
+) -> Result<Option<PortRange>> {
+    let mut members = members.to_vec();
     members.truncate(MAX_MIRROR_UPSTREAM_COUNT);
     let index = ServerIndex(cluster.servers.len().try_into()?);
     let ([peer_listen_address, api_listen_address], ports) = select_addresses(cluster, index)?;
@@ -34,13 +46,19 @@ pub fn create_mirror_home(cluster: &mut Cluster) -> Result<Option<PortRange>> {
         public_address: None,
         api_socket_path: None,
         peers: Vec::new(),
-        upstreams: urls,
+        upstreams: if has_keys { Vec::new() } else { urls },
         ..template[0].read_config()?
     };
     let home = Home::create(cluster.genesis.with_file_name(format!("server-{index}")), &config)?;
     link_file(&template[0].get_genesis_path(), &home.get_genesis_path())?;
     if template[0].get_accounts_path().exists() {
         link_file(&template[0].get_accounts_path(), &home.get_accounts_path())?;
+    }
+    if template[0].get_chain_path().exists() {
+        link_file(&template[0].get_chain_path(), &home.get_chain_path())?;
+    }
+    if has_keys {
+        home.write_member_keys(&MemberKeys::generate(None)?)?;
     }
     let (home, api_url) = (home.get_directory().into(), format!("http://{api_listen_address}"));
     cluster.servers.push(ServerRecord { index, home, api_url, pid: None });

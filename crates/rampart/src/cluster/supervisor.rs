@@ -8,7 +8,7 @@ use rampart_client::{ClientError, ServerClient, TransportConfig};
 use rampart_server::Home;
 use rampart_types::{
     ServerIndex,
-    api::{Labelled, ServerState, Status},
+    api::{Labelled, Role, ServerState, Status},
 };
 use std::{
     collections::BTreeMap,
@@ -168,7 +168,10 @@ pub async fn wait_until_current(servers: &[ServerRecord], timeout: Duration) -> 
         while let Some((index, status)) = probes.next().await {
             let server_index = servers[index].index;
             let problem = match status.map(|status| (status.label.state, status.body)) {
-                Ok((ServerState::Current, _)) => {
+                Ok(
+                    (ServerState::Current, _)
+                    | (_, Status { role: Role::Leaving | Role::Removed, .. }),
+                ) => {
                     progress_bar.inc(1);
                     continue;
                 }
@@ -195,7 +198,7 @@ pub async fn wait_until_current(servers: &[ServerRecord], timeout: Duration) -> 
 }
 
 /// Uses a new client, because idle connections would take one descriptor for each server.
-async fn fetch_status(api_url: &str) -> Result<Labelled<Status>, ClientError> {
+pub(super) async fn fetch_status(api_url: &str) -> Result<Labelled<Status>, ClientError> {
     let config = TransportConfig { reply_timeout: Duration::from_secs(5), ..Default::default() };
     ServerClient::with_config(api_url, &config)?.get_status().await
 }

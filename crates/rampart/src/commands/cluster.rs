@@ -1,11 +1,11 @@
-//! `rampart cluster up`, `add` and `down`.
+//! `rampart cluster up`, `add`, `remove` and `down`.
 
 use crate::{
     cluster::{
         Cluster, FederationSpec, MANIFEST_FILE_NAME, MAX_TEST_ACCOUNT_COUNT, PortRange, Supervisor,
-        check_cluster_memory, check_copied_homes, create_federation, create_mirror_home,
-        find_free_ports, override_parameters, parse_setting, probe_port, upgrade_cluster,
-        wait_until_current,
+        check_cluster_memory, check_copied_homes, create_added_home, create_federation,
+        find_free_ports, list_running_members, override_parameters, parse_setting, probe_port,
+        upgrade_cluster, wait_until_current,
     },
     output::Output,
     signal::ShutdownSignals,
@@ -42,8 +42,17 @@ pub enum ClusterCommand {
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
         /// Add a mirror, which has no vote
-        #[arg(long = "mirror", required = true)]
+        #[arg(long = "mirror")]
         is_mirror: bool,
+    },
+    /// Remove a server from the running cluster, and return once the change is active
+    Remove {
+        /// The cluster's directory
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// The server's index in cluster.json
+        #[arg(long = "server", value_name = "I")]
+        index: u16,
     },
     /// Stop the processes that `up` started
     Down {
@@ -110,7 +119,10 @@ struct TuningArguments {
 pub async fn run_cluster_command(command: ClusterCommand, output: Output) -> Result<()> {
     match command {
         ClusterCommand::Up(arguments) => run_up(&arguments, output).await,
-        ClusterCommand::Add { directory, .. } => run_add(&directory, output).await,
+        ClusterCommand::Add { directory, is_mirror } => {
+            run_add(&directory, is_mirror, output).await
+        }
+        ClusterCommand::Remove { directory, index } => run_remove(&directory, index, output).await,
         ClusterCommand::Down { directory } => {
             let stopped_count = stop_cluster(&directory).await?;
             let text = format!("Stopped {stopped_count} servers.");
@@ -181,28 +193,51 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     supervisor.stop()
 }
 
-async fn run_add(directory: &Path, output: Output) -> Result<()> {
+async fn run_remove(directory: &Path, index: u16, output: Output) -> Result<()> {
+    let cluster = Cluster::read(directory)?;
+    let _directory_lock = lock_directory(directory)?;
+    let count = cluster.servers.len();
+    let server = cluster
+        .servers
+        .get(usize::from(index))
+        .with_context(|| format!("--server is {index}; expected 0 to {}", count - 1))?;
+    let number = super::cluster_members::remove_member(&cluster, server).await?;
+    let result = serde_json::json!({ "index": index, "configuration_number": number });
+    output.print_result(&result, format!("Server {index} is no member of configuration {number}. It may stop once it reports `removed`."))
+}
+
+async fn run_add(directory: &Path, is_mirror: bool, output: Output) -> Result<()> {
     // This precedes the lock, which would create a missing directory.
     Cluster::read(directory)?;
     let _directory_lock = lock_directory(directory)?;
     let mut cluster = Cluster::read(directory)?;
-    let _ports = create_mirror_home(&mut cluster)?;
+    let members = list_running_members(&cluster).await?;
+    if !is_mirror {
+        super::cluster_members::check_quorum(&members).await?;
+    }
+    let _ports = create_added_home(&mut cluster, &members, !is_mirror)?;
     let index = cluster.servers.len() - 1;
     let mut signals = ShutdownSignals::install()?;
     let mut supervisor = Supervisor::new(cluster, std::env::current_exe()?);
     supervisor.has_separate_process_groups = true;
     supervisor.start_servers([supervisor.get_cluster().servers[index].index])?;
     let server = supervisor.get_cluster().servers[index].clone();
+    let join = async {
+        if !is_mirror {
+            super::cluster_members::add_member(&members, &server).await?;
+        }
+        wait_until_current(std::slice::from_ref(&server), START_TIMEOUT).await
+    };
     let wait_for_start = async {
-        tokio::select! {
-            result = wait_until_current(std::slice::from_ref(&server), START_TIMEOUT) => result,
+        tokio::select! { result = join => result,
             description = supervisor.wait_for_exit() => bail!(description?),
         }
     };
     let result = signals.run_until_signal(wait_for_start).await;
     result.context("interrupted before the server was current")??;
     supervisor.detach();
-    output.print_result(&server, format!("Server {index} is a current mirror: {}", server.api_url))
+    let role = if is_mirror { "mirror" } else { "member" };
+    output.print_result(&server, format!("Server {index} is a current {role}: {}", server.api_url))
 }
 
 /// Stops the servers in `directory`, also those that a waiting `up` starts again, and returns their
@@ -232,7 +267,7 @@ fn lock_directory(directory: &Path) -> Result<File> {
         .and_then(|()| File::open(directory))
         .with_context(|| format!("cannot create {}", directory.display()))?;
     file.try_lock().with_context(|| {
-        format!("another `cluster up` or `cluster add` is starting {}", directory.display())
+        format!("another `cluster up`, `add` or `remove` is changing {}", directory.display())
     })?;
     Ok(file)
 }

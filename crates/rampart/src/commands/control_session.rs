@@ -53,7 +53,7 @@ fn select_url(server_url: Option<String>, home: &Home) -> Result<String> {
 }
 
 /// A member's identity key, and a server that was current when the session opened.
-pub(super) struct ControlSession {
+pub(crate) struct ControlSession {
     pub home: Home,
     pub server: ServerClient,
     /// The newest configuration of the server's verified chain.
@@ -65,22 +65,45 @@ pub(super) struct ControlSession {
 
 impl ControlSession {
     pub async fn open(arguments: HomeArguments) -> Result<Self> {
-        let home = Home::new(arguments.home_directory);
-        let signer = AccountSigner::from_seed(*home.read_secrets()?.get_identity_seed());
-        let url = select_url(arguments.server_url, &home)?;
+        Self::open_home(Home::new(arguments.home_directory), arguments.server_url).await
+    }
+
+    pub async fn open_home(home: Home, server_url: Option<String>) -> Result<Self> {
+        let url = select_url(server_url, &home)?;
         let server = ServerClient::new(&url)?;
         let client = FederationClient::new(Arc::new(home.read_federation()?), [url])?;
         client.fetch_current_position().await?;
         let configuration = client.fetch_configuration().await?;
-        let key = signer.get_account_key();
-        let (own_index, _) = (configuration.iter_members())
-            .find(|(_, member)| member.identity_key.0 == key.0)
-            .with_context(|| format!("the home's identity key {key} is not that of a member"))?;
+        let keys = home.read_member_keys()?;
+        let own_index = configuration.find_member(&keys.member_id).with_context(|| {
+            format!("the home's member ID {} is not that of a member", keys.member_id)
+        })?;
+        let key = configuration.members[own_index.as_usize()].identity_key;
+        // The server replaces the old keys a moment after the switch of a rotation.
+        let secrets = [keys]
+            .into_iter()
+            .chain(home.read_next_keys()?)
+            .map(|it| it.secrets)
+            .find(|it| it.derive_identity_key() == key);
+        let signer = secrets
+            .with_context(|| format!("the home lacks this member's identity key {key}"))?
+            .to_account_signer();
         Ok(Self { home, server, configuration, own_index, client, signer })
     }
 
     pub fn get_own_member(&self) -> &Member {
         &self.configuration.members[self.own_index.as_usize()]
+    }
+
+    /// Makes `signer` sign the next records, in place of the identity key. It must be the operator key.
+    pub fn select_operator_key(&mut self, signer: Option<AccountSigner>) -> Result<()> {
+        self.signer = signer.unwrap_or_else(|| self.signer.clone());
+        let expected = self.get_own_member().operator_key;
+        ensure!(
+            self.signer.get_account_key() == expected,
+            "this member's operator key is {expected}; name its file with --operator-key"
+        );
+        Ok(())
     }
 
     /// Returns the ID of the event of `record` once its receipt is verified.

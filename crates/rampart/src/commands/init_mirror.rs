@@ -1,24 +1,24 @@
-//! `rampart init --upstream`: the home of a mirror.
+//! `rampart init --genesis`: the home of a mirror or a joiner.
 
 use crate::{cluster::read_federation, output::Output, saved_output::parse_saved_output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rampart_server::{Config, Home};
 use rampart_storage::{ACCOUNT_FILE_NAME, AccountFile, atomic_file::replace_file};
-use rampart_types::ConfigurationNumber;
 use rampart_types::api::{ConfigurationsReply, ReceiptVerifier};
+use rampart_types::{ConfigurationNumber, FederationId};
 use std::{fs::File, net::SocketAddr, path::PathBuf, sync::Arc};
 
 /// The arguments of `rampart init` for a federation that exists.
 #[derive(Args)]
-#[command(next_help_heading = "Mirror")]
+#[command(next_help_heading = "Existing federation")]
 pub struct MirrorArguments {
     /// The API of a member or of another mirror; give one, or at least three
     #[arg(long = "upstream", value_name = "URL", num_args = 1.., requires = "genesis_path")]
     pub upstreams: Vec<String>,
     /// The federation's genesis file, from a source that you trust
-    #[arg(long = "genesis", value_name = "FILE", requires = "upstreams")]
-    genesis_path: Option<PathBuf>,
+    #[arg(long = "genesis", value_name = "FILE")]
+    pub genesis_path: Option<PathBuf>,
     /// A saved reply of GET /v1/configurations that you trust; may be repeated for its pages
     #[arg(long = "configurations", value_name = "FILE", requires = "genesis_path")]
     chain_paths: Vec<PathBuf>,
@@ -27,16 +27,15 @@ pub struct MirrorArguments {
     accounts_path: Option<PathBuf>,
 }
 
-/// Checks all inputs, and then creates the home of a mirror in `directory`.
-pub fn create_mirror(
+/// Checks all inputs, and then creates in `directory` a home of the federation that they name.
+pub fn create_later_home(
     directory: PathBuf,
-    api_listen_address: SocketAddr,
+    config: Config,
     arguments: MirrorArguments,
-    output: Output,
-) -> Result<()> {
+) -> Result<(Home, FederationId)> {
     let MirrorArguments { upstreams, genesis_path, chain_paths, accounts_path } = arguments;
     let genesis_path = genesis_path.context("--genesis is required")?;
-    let config = Config { api_listen_address, upstreams, ..Config::default() };
+    let config = Config { upstreams, ..config };
     config.validate_upstreams()?;
     let federation = Arc::new(read_federation(&genesis_path)?);
     let verifier = ReceiptVerifier::new(federation.clone())?;
@@ -69,12 +68,26 @@ pub fn create_mirror(
         let configurations = chain.list_transitions_after(ConfigurationNumber(0)).to_vec();
         home.write_chain(&ConfigurationsReply { configuration_number, configurations })?;
     }
+    Ok((home, federation.id))
+}
+
+/// Creates the home of a mirror in `directory`.
+pub fn create_mirror(
+    directory: PathBuf,
+    api_listen_address: SocketAddr,
+    arguments: MirrorArguments,
+    output: Output,
+) -> Result<()> {
+    let (home, federation_id) = create_later_home(
+        directory,
+        Config { api_listen_address, ..Config::default() },
+        arguments,
+    )?;
     let directory = home.get_directory().display();
     output.print_result(
-        &serde_json::json!({ "home": home.get_directory(), "federation_id": federation.id }),
+        &serde_json::json!({ "home": home.get_directory(), "federation_id": federation_id }),
         format_args!(
-            "Created a mirror of federation {}.\nStart it with: rampart run --home {directory}",
-            federation.id
+            "Created a mirror of federation {federation_id}.\nStart it with: rampart run --home {directory}"
         ),
     )
 }

@@ -1,14 +1,16 @@
-//! `rampart member list` and `rampart member set-address`.
+//! `rampart member`: the list of members, and what a member decides without a vote.
 
 use super::control_session::{ControlSession, HomeArguments, ListArguments};
+use super::{keygen::read_key_file, proposal::describe_progress};
 use crate::output::Output;
-use anyhow::{Result, bail};
-use clap::Subcommand;
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
 use rampart_client::escape_text;
-use rampart_server::PeerAddress;
-use rampart_types::api::MemberStatus;
-use rampart_types::{Announcement, MAX_PROTOCOL_VERSION, Record};
-use std::fmt::Write;
+use rampart_server::{MemberKeys, PeerAddress};
+use rampart_types::api::{MemberStatus, StageName};
+use rampart_types::crypto::{ceremony::Descriptor, is_strong_key};
+use rampart_types::{AccountKey, Announcement, MAX_PROTOCOL_VERSION, Record, RequestAction};
+use std::{fmt::Write, path::PathBuf};
 
 /// The subcommands of `rampart member`.
 #[derive(Subcommand)]
@@ -23,6 +25,28 @@ pub enum MemberCommand {
         #[arg(value_name = "HOST:PORT")]
         address: PeerAddress,
     },
+    /// Replace this server's identity key and certificate key while it runs
+    RotateKeys(RequestArguments),
+    /// Leave the federation. Keep the server running until it reports `removed`
+    Leave(RequestArguments),
+    /// Name the key that signs this member's requests, so that a stolen server cannot
+    SetOperatorKey {
+        #[command(flatten)]
+        request: RequestArguments,
+        /// The public key that `rampart keygen` has printed
+        #[arg(value_name = "KEY")]
+        key: AccountKey,
+    },
+}
+
+/// Selects the member that makes a request, and its signer.
+#[derive(Args)]
+pub struct RequestArguments {
+    #[command(flatten)]
+    home: HomeArguments,
+    /// The file of the member's present operator key [default: the server's identity key]
+    #[arg(long = "operator-key", value_name = "FILE")]
+    operator_key_path: Option<PathBuf>,
 }
 
 /// Runs a subcommand of `rampart member`.
@@ -30,7 +54,90 @@ pub async fn run_member_command(command: MemberCommand, output: Output) -> Resul
     match command {
         MemberCommand::List(arguments) => list_members(arguments, output).await,
         MemberCommand::SetAddress { home, address } => set_address(home, address, output).await,
+        MemberCommand::RotateKeys(arguments) => {
+            let session = open_request_session(arguments).await?;
+            send_request(&session, prepare_rotation(&session).await?, output).await
+        }
+        MemberCommand::Leave(arguments) => {
+            let session = open_request_session(arguments).await?;
+            let (count, min_count) = (
+                session.configuration.members.len() as u64,
+                session.configuration.get_min_member_count(),
+            );
+            ensure!(
+                count > min_count,
+                "the federation has {count} members, and min_member_count is {min_count}; propose a replacement, or a lower min_member_count"
+            );
+            send_request(&session, RequestAction::Leave, output).await
+        }
+        MemberCommand::SetOperatorKey { request, key } => {
+            ensure!(is_strong_key(&key.0), "{key} is not a valid public key");
+            let session = open_request_session(request).await?;
+            ensure!(
+                session.get_own_member().operator_key != key,
+                "{key} is the operator key already"
+            );
+            send_request(&session, RequestAction::SetOperatorKey(key), output).await
+        }
     }
+}
+
+async fn open_request_session(arguments: RequestArguments) -> Result<ControlSession> {
+    let signer = arguments.operator_key_path.as_deref().map(read_key_file).transpose()?;
+    let mut session = ControlSession::open(arguments.home).await?;
+    session.select_operator_key(signer)?;
+    Ok(session)
+}
+
+/// Stores new keys in the home, unless an earlier command has, and returns their request.
+async fn prepare_rotation(session: &ControlSession) -> Result<RequestAction> {
+    let (home, member) = (&session.home, session.get_own_member());
+    crate::resume::check_owner(home, rustix::process::geteuid().as_raw())?;
+    let keys = match home.read_next_keys()? {
+        Some(keys) => keys,
+        None => {
+            let keys = MemberKeys::generate(Some(member.id))?;
+            home.write_next_keys(&keys)?;
+            keys
+        }
+    };
+    ensure!(
+        keys.secrets.derive_identity_key() != member.identity_key,
+        "the last rotation is active, and the server has not deleted its old keys yet; let it run"
+    );
+    let members = session.server.get_members().await?.body.members;
+    let address =
+        members.into_iter().find(|it| it.member.id == member.id).and_then(|it| it.address);
+    // Without an announced address, the peers keep dialling the one in their `peers`.
+    let descriptor =
+        Descriptor::sign(member.name.clone(), address.unwrap_or_default(), &keys.secrets)?;
+    Ok(RequestAction::RotateKeys(Box::new(descriptor)))
+}
+
+async fn send_request(
+    session: &ControlSession,
+    action: RequestAction,
+    output: Output,
+) -> Result<()> {
+    let member_id = session.get_own_member().id;
+    let fetch_request = async || {
+        let requests = session.server.get_proposals().await?.body.requests;
+        anyhow::Ok(requests.into_iter().find(|it| it.progress.member_id == member_id))
+    };
+    let is_open = |stage| matches!(stage, StageName::Queued | StageName::Pending);
+    let mut request =
+        fetch_request().await?.filter(|it| it.action == action && is_open(it.progress.stage));
+    if request.is_none() {
+        let id = session.submit_record(&Record::Request { member_id, action }).await?;
+        request = fetch_request().await?.filter(|it| it.progress.id == id);
+    }
+    let request = request.context("the request has no effect: a member has one request a day, and none while its last one is pending")?;
+    ensure!(
+        request.progress.stage != StageName::Void,
+        "the request is void: {}",
+        request.progress.reason
+    );
+    output.print_result(&request, describe_progress("Request", &request.progress, []))
 }
 
 async fn list_members(arguments: ListArguments, output: Output) -> Result<()> {

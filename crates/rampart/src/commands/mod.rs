@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod cluster;
+mod cluster_members;
 pub mod confirm_intact;
 mod connection;
 mod control_session;

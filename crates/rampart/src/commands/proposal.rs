@@ -63,6 +63,9 @@ pub struct ActionArguments {
     /// Raise the protocol version
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
+    /// Start even if too few members may store the old history; that can lose pruned entries
+    #[arg(long = "ignore-churn-limit")]
+    ignores_churn_limit: bool,
 }
 
 /// Runs a subcommand of `rampart proposal`.
@@ -131,6 +134,7 @@ fn build_actions(configuration: &Configuration, arguments: ActionArguments) -> R
         arguments.parameters.into_iter().map(|(name, value)| Action::SetParameter { name, value }),
     );
     actions.extend(arguments.protocol_version.map(Action::SetProtocolVersion));
+    actions.extend(arguments.ignores_churn_limit.then_some(Action::IgnoreChurnLimit));
     let action_count = actions.len();
     ensure!(
         action_count <= MAX_ACTION_COUNT,
@@ -234,6 +238,7 @@ fn describe_proposal(proposal: &ProposalStatus, members: &[Member]) -> String {
                 describe_joiner(&descriptor.content)
             )
         }
+        Action::IgnoreChurnLimit => "ignore the churn limit".to_owned(),
         Action::SetParameter { name, value } => format!("set {name} = {value}"),
         Action::SetProtocolVersion(version) => format!("raise the protocol version to {version}"),
     });
@@ -242,7 +247,7 @@ fn describe_proposal(proposal: &ProposalStatus, members: &[Member]) -> String {
 }
 
 /// Escapes each line, because a proposal's text is unchecked until it passes.
-fn describe_progress(
+pub(super) fn describe_progress(
     kind: &str,
     progress: &ProgressStatus,
     details: impl IntoIterator<Item = String>,

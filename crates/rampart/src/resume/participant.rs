@@ -5,10 +5,10 @@ use crate::output::print_diagnostic;
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::Context;
 use rampart_core::consensus::{CommitReplay, DagExcerpt};
-use rampart_core::ledger::LedgerStore;
 use rampart_core::ledger::control::read_control_state;
+use rampart_core::ledger::{LedgerStore, read_member_context};
 use rampart_core::protocol::WalContents;
-use rampart_server::{EpochState, Home, PlanSummary, RollbackDetector};
+use rampart_server::{EpochState, Home, HomeKeyring, PlanSummary, RollbackDetector};
 use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
 use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
@@ -51,10 +51,10 @@ pub(super) struct OwnReplay {
 impl Participant {
     /// Locks and recovers the data directory of `home`.
     pub fn open(home: &Home) -> Result<(Self, LogStore)> {
-        let (federation, secrets) = (home.read_federation()?, home.read_secrets()?);
+        let (federation, keys) = (home.read_federation()?, home.read_member_keys()?);
         check_owner(home, rustix::process::geteuid().as_raw())?;
         let storage = home
-            .open_storage(&federation, &secrets, &home.read_config()?)
+            .open_storage(&federation, keys, &home.read_config()?)
             .context("a resume needs the data directory of a stopped server")?;
         let mut epochs = home.read_epoch_state(federation.id)?;
         epochs.epoch = epochs.epoch.max(storage.wal_contents.get_epoch().unwrap_or_default());
@@ -83,23 +83,13 @@ impl Participant {
             .max_by_key(|plan| plan.epoch);
         let head = storage.log_store.get_head();
         let head_index = head.as_ref().map(|head| head.certificate.checkpoint.commit_index);
-        let mut federation =
+        let federation =
             Federation { epoch: head_index.unwrap_or_default().get_epoch(), ..federation };
-        if head.as_ref().is_some_and(|head| head.resume_state.control.follows_change()) {
-            let state = read_control_state(&federation, &storage.log_store).context(
-                "cannot read the active configuration; run the server until it has repaired its log",
-            )?;
-            federation.configuration = state.get_configuration().clone();
-            federation.parameters = state.build_parameters();
-        }
+        let context = read_context(home, federation, &storage.log_store)?;
         let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
             home: home.clone(),
-            context: rampart_server::build_context(
-                Arc::new(federation),
-                &secrets,
-                Default::default(),
-            )?,
+            context,
             epochs,
             head,
             detached_certificate: detached_state.map(|state| state.certificate),
@@ -304,6 +294,25 @@ impl Participant {
     }
 }
 
+/// Returns the context of the member of `home` in the configuration in which `store` ends (M13).
+fn read_context(home: &Home, federation: Federation, store: &LogStore) -> Result<Context> {
+    let keyring = Arc::new(HomeKeyring::open(home, Default::default())?);
+    let context = keyring.build_first_context(Arc::new(federation))?;
+    let context = if store.get_head().is_some_and(|head| head.resume_state.control.follows_change())
+    {
+        let state = read_control_state(&context.federation, store).context(
+            "cannot read the active configuration; run the server until it has repaired its log",
+        )?;
+        read_member_context(context, keyring, (store, &state))
+    } else {
+        Some(context).filter(Context::is_member)
+    };
+    context.context(
+        "this server is no member at the end of its log, or lacks its coin share; a member must \
+         run until it has downloaded the log, and any other server follows a resume by itself",
+    )
+}
+
 /// Returns whether `data/` of `home` holds all that its stopped server has signed in its epoch.
 pub(crate) fn has_intact_disk(home: &Home) -> Result<bool> {
     let (participant, _store) = Participant::open(home)?;
@@ -336,7 +345,7 @@ fn summarize_plan(plan: &Plan) -> PlanSummary {
 
 /// Fails if the server could not open the files that `user_id` creates in its home.
 pub(crate) fn check_owner(home: &Home, user_id: u32) -> Result<()> {
-    let paths = [home.get_data_directory(), home.get_secrets_path()];
+    let paths = [home.get_data_directory(), home.get_keys_directory()];
     let Some((path, metadata)) = paths.iter().find_map(|it| Some((it, it.metadata().ok()?))) else {
         return Ok(());
     };

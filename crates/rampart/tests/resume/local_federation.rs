@@ -13,7 +13,7 @@ use rampart_core::ledger::{
 };
 use rampart_core::protocol::{ConsensusMessage, Envelope, Message};
 use rampart_core::{Context, LinkEvent, Machine, Timestamp};
-use rampart_server::{Home, RollbackDetector, build_context};
+use rampart_server::{Home, HomeKeyring, RollbackDetector};
 use rampart_storage::{
     FileDisk, LogMaintenance, LogReader, Storage, StorageConfig, Wal, open_storage,
 };
@@ -416,16 +416,16 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
     let (federation, secrets) = (Arc::new(home.read_federation()?), home.read_secrets()?);
     let Storage { wal, wal_contents, log_store, log_reader: log, maintenance, .. } =
         home.open_server_storage(&federation, &secrets, &home.read_config()?)?;
-    let context = build_context(federation.clone(), &secrets, Default::default())?;
+    let keyring = Arc::new(HomeKeyring::open(home, Default::default())?);
+    let context = keyring.build_first_context(federation.clone())?;
     let seed = Digest::compute_blake3(&encode(&(seed, context.own_index))).0;
     let (head, now) = (log_store.get_head(), Timestamp::ZERO);
     let config = ConsensusConfig::for_committee(federation.committee);
     let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
-        let context = build_context(setup.federation, &secrets, Default::default()).unwrap();
-        Box::new(Consensus::new(context, setup.config, setup.wal, setup.head, seed, now))
+        Box::new(Consensus::new(setup.context, setup.config, setup.wal, setup.head, seed, now))
     };
     let setup = ConsensusSetup {
-        federation: federation.clone(),
+        context: context.clone(),
         config,
         wal: wal_contents,
         head,
@@ -433,7 +433,8 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
     };
     let consensus = ConfigurationSwitch::new(setup, Box::new(create_machine), now);
     let application = Box::new(AccountRules::new(federation.get_parameters()));
-    let (config, store) = (LedgerConfig::default(), Box::new(log_store));
+    let (config, store) =
+        (LedgerConfig { keyring: Some(keyring), ..LedgerConfig::default() }, Box::new(log_store));
     let ledger = Ledger::new(context.clone(), config, store, application, seed, now)?;
     Ok(Process {
         context,
@@ -530,7 +531,7 @@ impl Process {
                     while self.maintenance.run_step().unwrap() {}
                 }
                 LedgerOutput::Control(state) => self.control_state = Some(state),
-                LedgerOutput::Status(_) => {}
+                LedgerOutput::Status(_) | LedgerOutput::Chain(_) | LedgerOutput::Peers(_) => {}
                 LedgerOutput::Halted(reason) => panic!("server {index} halts: {reason}"),
             }
         }

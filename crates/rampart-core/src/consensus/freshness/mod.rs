@@ -41,6 +41,7 @@ pub struct Freshness {
     /// The largest log size that this process has executed, and so may have signed.
     executed_size: Position,
     may_report: bool,
+    has_ended_reports: bool,
 }
 
 impl Freshness {
@@ -58,6 +59,7 @@ impl Freshness {
             stored_size: Position(0),
             executed_size: Position(0),
             may_report: false,
+            has_ended_reports: false,
         }
     }
 
@@ -69,6 +71,11 @@ impl Freshness {
     /// Allows reports. The stored log must cover every checkpoint that an earlier process has signed.
     pub fn enable_reports(&mut self) {
         self.may_report = true;
+    }
+
+    /// Ends all reports before a final commit is signed, because other members can then extend the log.
+    pub fn end_reports(&mut self) {
+        self.has_ended_reports = true;
     }
 
     /// Records the `log_size` of a checkpoint before it is signed.
@@ -126,7 +133,8 @@ impl Freshness {
     }
 
     fn get_own_report(&self) -> Option<Position> {
-        self.may_report.then_some(self.stored_size.max(self.executed_size))
+        (self.may_report && !self.has_ended_reports)
+            .then_some(self.stored_size.max(self.executed_size))
     }
 
     /// Completes the latest probe for which a quorum has reported stored sizes, and all earlier

@@ -25,8 +25,14 @@ impl Consensus {
             ConsensusInput::Link { peer, event } => self.handle_link_event(peer, event),
             ConsensusInput::StatusRequest => self.report_status(true),
             // `ConfigurationSwitch` handles it.
-            ConsensusInput::Ledger(LedgerReport::Configuration { .. }) => {}
-            ConsensusInput::Submit(events) => self.submit_events(events),
+            ConsensusInput::Ledger(
+                LedgerReport::Configuration { .. }
+                | LedgerReport::Member(_)
+                | LedgerReport::Unsigned(_),
+            ) => {}
+            ConsensusInput::Ledger(LedgerReport::KeysRetiring) => self.freshness.end_reports(),
+            ConsensusInput::Submit(events)
+            | ConsensusInput::Ledger(LedgerReport::Records(events)) => self.submit_events(events),
             ConsensusInput::WriteCompleted => {
                 self.effects.complete_write();
                 self.certifier.complete_write(&self.view, &mut self.effects);

@@ -35,7 +35,7 @@ pub enum ChangeError {
     KeyOfAnotherMember(IdentityKey),
     #[error("it leaves {member_count} members, but min_member_count is {min_member_count}")]
     TooFewMembers { member_count: u64, min_member_count: u64 },
-    #[error("it results in {0} members; the limit is {MAX_SERVER_COUNT}")]
+    #[error("the current and the new members are {0} servers; the limit is {MAX_SERVER_COUNT}")]
     TooManyMembers(u64),
     #[error("parameter {0} can never change")]
     ImmutableParameter(String),
@@ -88,6 +88,7 @@ pub fn plan_proposal<'a>(
             Action::SetParameter { name, value } => {
                 builder.change.parameters.insert(name.clone(), value.clone()).is_some()
             }
+            Action::IgnoreChurnLimit => false,
             Action::SetProtocolVersion(version) => protocol_version.replace(*version).is_some(),
         };
         if is_repeated {
@@ -103,6 +104,8 @@ pub fn plan_proposal<'a>(
     if change.protocol_version < configuration.protocol_version {
         return Err(ChangeError::LowerVersion(configuration.protocol_version));
     }
+    // The current and the next members all have links during the change.
+    check_member_count(configuration.members.len() + change.members.len(), 1)?;
     check_new_names(configuration, &change)?;
     complete_parameters(configuration, &mut change, has_addition)?;
     if change == configuration.create_empty_change() {

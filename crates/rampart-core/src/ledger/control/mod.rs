@@ -1,6 +1,8 @@
 //! The control state: the result of the log's control records (M2 to M4). See `docs/membership.md`.
 
 mod change;
+mod dealings;
+mod handover;
 mod members;
 mod proposal;
 mod queue;
@@ -13,6 +15,8 @@ mod tracker;
 mod transition;
 
 pub use change::{ChangeError, plan_proposal, verify_descriptors};
+pub use dealings::{KeyGeneration, OrderedDealing, SelectedDealings};
+pub use handover::FormerMember;
 pub use proposal::*;
 pub use seals::SealState;
 pub use state::ControlState;

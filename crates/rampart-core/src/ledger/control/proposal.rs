@@ -75,7 +75,7 @@ pub struct Request {
 }
 
 /// The one change that has started and is not activated yet (M4).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PendingChange {
     /// The hash of `start_position` and `change`.
     pub id: Digest,
@@ -84,6 +84,8 @@ pub struct PendingChange {
     pub abort_day: Day,
     /// The intended result. Its `dealings_digest` is `None` until the activation.
     pub change: Arc<ConfigurationChange>,
-    /// The members whose `ready` record is ordered (M7).
+    /// The next members whose `ready` record is ordered (M7).
     pub ready_members: ServerSet,
+    /// Set if the change needs a new coin.
+    pub key_generation: Option<super::KeyGeneration>,
 }

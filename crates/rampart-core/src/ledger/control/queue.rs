@@ -3,8 +3,8 @@
 use super::change::ChangeBuilder;
 use super::members::MemberTable;
 use super::{
-    ActivatedChange, ChangeError, ControlState, LogTime, PendingChange, Progress, Proposal, Stage,
-    plan_proposal, verify_descriptors,
+    ActivatedChange, ChangeError, ControlState, KeyGeneration, LogTime, PendingChange, Progress,
+    Proposal, Stage, plan_proposal, verify_descriptors,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
@@ -66,11 +66,15 @@ impl ControlState {
             ConfigurationChange { dealings_digest, ..Arc::unwrap_or_clone(pending.change) };
         let next = state.get_configuration().apply_change(&change).expect("a planned change fits");
         let committee = next.get_committee();
+        if let Some(generation) = &pending.key_generation {
+            state.coin_dealings = generation.get_selected().cloned();
+        }
         let previous = std::mem::replace(&mut state.members, Arc::new(MemberTable::new(next)));
         for progress in state.iter_progress().filter(|it| it.stage == Stage::Pending) {
             progress.stage = Stage::Activated(change.number);
         }
         let members = &state.members;
+        state.handover.record_change(&previous, members, &state.announcements, now);
         state.proposals.retain(|member_id, _| members.find_by_id(member_id).is_some());
         state.requests.retain(|member_id, _| members.find_by_id(member_id).is_some());
         // A vote lapses when its key leaves.
@@ -101,6 +105,7 @@ impl ControlState {
                 progress.abort_count += 1;
             }
         }
+        self.handover.start_day(now.day);
         let is_live = |it: &Progress| now.day < it.expiry_day || it.stage == Stage::Pending;
         self.proposals.retain(|_, proposal| is_live(&proposal.progress));
         self.requests.retain(|_, request| is_live(&request.progress));
@@ -113,16 +118,19 @@ impl ControlState {
         if !self.iter_progress().any(|progress| progress.stage == Stage::Pending) {
             self.pending_change = self.start_change(now);
         }
-        let proposals = self.proposals.values().filter(|it| it.progress.is_passed());
-        let requests = self.requests.values().filter(|it| it.progress.is_passed());
-        let descriptors = (proposals
-            .flat_map(|it| it.actions.iter().filter_map(Action::get_descriptor)))
-        .chain(requests.filter_map(|request| request.action.get_descriptor()));
-        self.candidate_keys =
-            descriptors.map(|descriptor| descriptor.content.identity_key).collect();
+        self.candidate_keys = self.iter_candidates().map(|it| it.identity_key).collect();
         self.announcements.retain(|key, _| {
             self.members.find_by_key(key).is_some() || self.candidate_keys.contains(key)
         });
+    }
+
+    /// Iterates over the descriptors of the passed proposals and requests.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = &Descriptor> {
+        let proposals = self.proposals.values().filter(|it| it.progress.is_passed());
+        let requests = self.requests.values().filter(|it| it.progress.is_passed());
+        (proposals.flat_map(|it| it.actions.iter().filter_map(Action::get_descriptor)))
+            .chain(requests.filter_map(|request| request.action.get_descriptor()))
+            .map(|descriptor| &descriptor.content)
     }
 
     fn start_change(&mut self, now: LogTime) -> Option<PendingChange> {
@@ -143,12 +151,13 @@ impl ControlState {
             abort_count = abort_count.max(progress.abort_count);
         }
         let content = encode(&(now.position, &planned.change));
+        let active = self.get_configuration();
+        let id = Digest::compute_sha256(&[b"rampart/change/v1", &active.digest.0, &content]);
         Some(PendingChange {
-            id: Digest::compute_sha256(&[
-                b"rampart/change/v1",
-                &self.get_configuration().digest.0,
-                &content,
-            ]),
+            id,
+            key_generation: active
+                .needs_new_coin(&planned.change)
+                .then(|| KeyGeneration::new(id, active, &planned.change)),
             start_position: now.position,
             // The shift is at most 3: four aborts take 30 days, which is the whole lifetime.
             abort_day: now.day + (TIMEOUT_DAYS << abort_count),
@@ -163,6 +172,11 @@ impl ControlState {
         let queue = sort_queue(self.proposals.iter().map(|(id, it)| (id, &it.progress)));
         for (queue_position, member_id) in queue {
             match self.plan_queued_proposal(&self.proposals[&member_id], now) {
+                Ok(Some(change))
+                    if self.exceeds_churn_limit(&change)
+                        && !self.proposals[&member_id]
+                            .actions
+                            .contains(&Action::IgnoreChurnLimit) => {}
                 Ok(Some(change)) => {
                     return Some(PlannedChange {
                         queue_position,
@@ -220,6 +234,11 @@ impl ControlState {
                 }
                 _ => builder.add_request(members.find_by_id(&member_id)?, action),
             };
+            if result.is_ok() && self.exceeds_churn_limit(&builder.change) {
+                // Only a request to leave alters the members. It waits, and blocks no other.
+                builder.change.removed_members.pop();
+                continue;
+            }
             match result {
                 Ok(()) => planned.push((position, member_id)),
                 Err(error) => {

@@ -37,6 +37,8 @@ pub struct ControlState {
     pub(super) last_request_change_day: Option<rampart_types::Day>,
     pub(super) activated_changes: Arc<Vec<ActivatedChange>>,
     pub(super) seals: SealState,
+    pub(super) coin_dealings: Option<Arc<super::SelectedDealings>>,
+    pub(super) handover: super::handover::Handover,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
@@ -56,6 +58,8 @@ impl ControlState {
             last_request_change_day: None,
             activated_changes: Arc::default(),
             seals: SealState::default(),
+            coin_dealings: None,
+            handover: Default::default(),
             digest: OnceLock::new(),
         })
     }
@@ -122,6 +126,8 @@ impl ControlState {
             requests,
             pending_change,
             last_request_change_day,
+            coin_dealings,
+            handover,
             activated_changes,
             seals,
             digest: _,
@@ -132,6 +138,11 @@ impl ControlState {
         Digest::compute_blake3(&encode(&(
             (b"rampart/control_state/v1", is_dormant, members.configuration.digest),
             (candidate_keys, announcements),
+            (
+                self.get_key_generation().map(super::KeyGeneration::compute_digest),
+                coin_dealings.as_ref().map(|it| it.digest),
+                handover.compute_digest(),
+            ),
             (proposals.collect::<Vec<_>>(), requests.collect::<Vec<_>>()),
             (
                 pending_change.as_ref().map(|it| (it.id, it.abort_day, it.ready_members)),
@@ -150,7 +161,10 @@ impl ControlState {
                 self.execute_event(event, LogTime { position, day });
             }
             EntryContent::Event { .. } => {}
-            EntryContent::DayEnd(_) if self.proposals.is_empty() && self.requests.is_empty() => {}
+            EntryContent::DayEnd(_)
+                if self.proposals.is_empty()
+                    && self.requests.is_empty()
+                    && self.handover.former_members.is_empty() => {}
             EntryContent::DayEnd(_) => {
                 self.make_mutable().start_day(LogTime { position, day: day + 1 })
             }
@@ -180,11 +194,21 @@ impl ControlState {
             Some(Record::Ready { change_id }) => {
                 let has_quorum = state.count_ready_record(&key, change_id);
                 if has_quorum {
-                    self.activate_change(None, now);
+                    let dealings_digest = state.get_key_generation().map(|_| change_id);
+                    self.activate_change(dealings_digest, now);
                 }
             }
             Some(Record::Seal { configuration_number, seal }) => {
                 state.count_seal_record(&key, configuration_number, seal)
+            }
+            Some(Record::Deal { change_id, part_index, bytes }) => {
+                state.apply_dealing_part(&key, change_id, part_index, bytes)
+            }
+            Some(Record::Approve { dealers, dealings_digest }) => {
+                state.apply_approval(&key, *dealers, dealings_digest)
+            }
+            Some(Record::Holding { assignment_digest }) => {
+                state.apply_holding(&key, assignment_digest, now)
             }
             None => {}
         }
@@ -273,6 +297,12 @@ impl ControlState {
             return;
         }
         announcement.address = announcement.address.or_else(|| previous?.address.clone());
+        if fixed_id.is_none() && announcement.address.is_none() {
+            let descriptor = self.iter_candidates().find(|it| it.identity_key == key);
+            announcement.address = descriptor
+                .map(|it| it.address.clone())
+                .filter(|it| rampart_types::is_valid_address(it));
+        }
         self.announcements.insert(key, announcement);
         if fixed_id.is_none() {
             self.advance_queue(now);

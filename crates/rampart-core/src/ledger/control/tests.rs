@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
 mod changes;
+mod dealings;
 mod floods;
 mod seals;
 mod transitions;
@@ -87,7 +88,21 @@ impl TestLog {
         &self.state.get_pending_change().unwrap().change
     }
 
+    /// Activates the pending change, and completes its assignment.
     fn activate_change(&mut self) {
+        self.activate_without_holders();
+        self.send_holding_records(usize::MAX);
+    }
+
+    fn send_holding_records(&mut self, member_count: usize) {
+        for member in self.state.get_configuration().members.clone().iter().take(member_count) {
+            if let Some(record) = self.state.find_missing_holding_record(&member.identity_key) {
+                self.append_body(member.identity_key.0, &encode(&record));
+            }
+        }
+    }
+
+    fn activate_without_holders(&mut self) {
         let needs_new_coin = self.state.get_configuration().needs_new_coin(self.get_change());
         self.state.activate_change(needs_new_coin.then(Digest::default), self.now);
     }
@@ -214,7 +229,7 @@ fn digest_after_every_kind_of_record_is_pinned() {
     let ControlSummary::Active { digests, .. } = log.state.get_summary() else { panic!("dormant") };
     assert_eq!(
         digests.control_state.to_string(),
-        "f9be4646c2a864b81fcbafb43811afbfa3a3c2431d19417ed4e5295393d0d124"
+        "081bb53fd580183fae578e8d1fd69f5fa082f09be15a6c67d9172e66ea279c00"
     );
 }
 

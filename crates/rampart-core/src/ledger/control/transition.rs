@@ -16,13 +16,11 @@ pub struct ActivatedChange {
 }
 
 impl ActivatedChange {
-    /// Returns whether `state` is that of this change's final commit, in a log with `final_root` at
-    /// that position. Verifies no signature.
-    pub fn is_final_state(&self, state: &CertifiedState, final_root: &Digest) -> bool {
-        let checkpoint = &state.certificate.checkpoint;
-        matches!(state.resume_state.control, ControlSummary::Final { .. })
+    /// Returns whether `transition` is this change's, in a log with `final_root` at the final position.
+    pub fn matches_transition(&self, transition: &Transition, final_root: &Digest) -> bool {
+        let checkpoint = &transition.certificate.checkpoint;
+        transition.change == self.change
             && (checkpoint.log_size, checkpoint.log_root) == (self.final_time.position, *final_root)
-            && checkpoint.resume_digest == state.resume_state.compute_digest()
     }
 
     /// Returns the element of the chain, if `state` is that of this change's final commit.
@@ -114,25 +112,30 @@ impl ControlState {
     }
 
     /// Returns the `ready` record of the member with `key`, if this release can run the result of
-    /// the pending change and the record is not counted yet.
+    /// the pending change, that keeps the coin, and the record is not counted yet.
     pub fn find_missing_ready_record(&self, key: &IdentityKey) -> Option<Record> {
         let (pending, (index, _)) = (self.pending_change.as_ref()?, self.members.find_by_key(key)?);
         let is_missing = !pending.ready_members.contains(index)
             && pending.change.protocol_version <= MAX_PROTOCOL_VERSION
-            && !self.get_configuration().needs_new_coin(&pending.change);
+            && pending.key_generation.is_none();
         is_missing.then_some(Record::Ready { change_id: pending.id })
     }
 
     /// Counts a `ready` record, and returns whether it completes a quorum. No record counts for a
     /// change that lacks its coin key.
     pub(super) fn count_ready_record(&mut self, key: &IdentityKey, change_id: Digest) -> bool {
-        let configuration = &self.members.configuration;
-        let pending = (self.pending_change.as_mut())
-            .filter(|it| it.id == change_id && !configuration.needs_new_coin(&it.change));
-        let (Some(pending), Some((index, _))) = (pending, self.members.find_by_key(key)) else {
+        let Some(pending) = &mut self.pending_change else { return false };
+        let (members, expected_id) = match &pending.key_generation {
+            Some(generation) => {
+                (&generation.members, generation.get_selected().map(|it| it.digest))
+            }
+            None => (&self.members, Some(pending.id)),
+        };
+        let Some((index, _)) = members.find_by_key(key).filter(|_| expected_id == Some(change_id))
+        else {
             return false;
         };
         pending.ready_members.insert(index);
-        pending.ready_members.len() >= configuration.get_committee().get_quorum()
+        pending.ready_members.len() >= members.configuration.get_committee().get_quorum()
     }
 }

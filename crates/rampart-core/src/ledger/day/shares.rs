@@ -1,7 +1,7 @@
 //! Exchanges the shares of the current day's certificate (D4).
 
 use crate::ledger::effects::Effects;
-use crate::link::Backoff;
+use crate::link::{Backoff, PeerMap};
 use crate::protocol::{LedgerMessage, LedgerReport};
 use crate::{Context, ShareCollector, Timestamp};
 use rampart_types::{
@@ -13,6 +13,8 @@ use std::time::Duration;
 /// lost message or a restart delays a day by a retry only, and a normal day costs `n - 1` messages.
 pub(in crate::ledger) struct DayShares {
     context: Context,
+    /// The methods take peer indexes, and the fields have member indexes.
+    peers: PeerMap,
     request_timeout: Duration,
     day: Day,
     shares: ShareCollector,
@@ -29,6 +31,7 @@ pub(in crate::ledger) struct DayShares {
 impl DayShares {
     pub fn new(context: Context, request_timeout: Duration, day: Day) -> Self {
         Self {
+            peers: PeerMap::new(context.federation.committee.iter()),
             context,
             request_timeout,
             day,
@@ -42,6 +45,17 @@ impl DayShares {
         }
     }
 
+    /// Returns the `committee_digest` of the members whose shares are collected, if this server is one.
+    pub fn get_committee_digest(&self) -> Option<Digest> {
+        self.context.is_member().then_some(self.context.federation.configuration.committee_digest)
+    }
+
+    /// Starts the day's collection again among the members of `context`.
+    pub fn replace_members(&mut self, context: Context, peers: PeerMap, effects: &mut Effects) {
+        (self.context, self.peers) = (context, peers);
+        self.start_day(self.day, effects);
+    }
+
     pub fn is_signed(&self) -> bool {
         self.own_share.is_some()
     }
@@ -51,7 +65,10 @@ impl DayShares {
     }
 
     pub fn start_day(&mut self, day: Day, effects: &mut Effects) {
-        let next = Self::new(self.context.clone(), self.request_timeout, day);
+        let next = Self {
+            peers: self.peers.clone(),
+            ..Self::new(self.context.clone(), self.request_timeout, day)
+        };
         let previous = std::mem::replace(self, next);
         if previous.is_certified {
             effects.send_report(LedgerReport::DayCertificate(None));
@@ -69,6 +86,7 @@ impl DayShares {
         is_reply_requested: bool,
         effects: &mut Effects,
     ) {
+        let Some(sender) = self.peers.find_member(sender) else { return };
         if day == self.day {
             self.shares.insert(sender, share);
             if is_reply_requested {
@@ -81,13 +99,14 @@ impl DayShares {
 
     /// Exchanges shares with a peer whose earlier connection may have lost them.
     pub fn handle_connection(&mut self, peer: ServerIndex, effects: &mut Effects) {
+        let Some(peer) = self.peers.find_member(peer) else { return };
         let is_missing = !self.is_certified && !self.shares.get_senders().contains(peer);
         self.send_own_share(ServerSet::from_iter([peer]), is_missing, effects);
     }
 
     /// Signs the day and collects its certificate. The caller has checked both conditions of D3.
     pub fn sign_and_collect(&mut self, proof_digest: Digest, effects: &mut Effects) {
-        if self.is_certified {
+        if self.is_certified || !self.context.is_member() {
             return;
         }
         let statement = Statement::DayEnd { day: self.day, proof_digest };
@@ -124,7 +143,7 @@ impl DayShares {
         if let Some(share) = self.own_share {
             peers.remove(self.context.own_index);
             let message = LedgerMessage::DayShare { day: self.day, share, is_reply_requested };
-            effects.multicast(peers, message);
+            effects.multicast(self.peers.map_to_peers(peers), message);
         }
     }
 }

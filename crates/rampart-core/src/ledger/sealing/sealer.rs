@@ -79,11 +79,13 @@ pub(in crate::ledger) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(context: &Context, stores: Option<HistoryStores>) -> Self {
+    pub fn new(
+        context: &Context,
+        member_id: Option<MemberId>,
+        stores: Option<HistoryStores>,
+    ) -> Self {
         Self {
-            member_id: context
-                .is_member()
-                .then(|| context.federation.get_member(context.own_index).id),
+            member_id,
             worker: stores.map(|it| Box::new(SealingWorker::new(context.federation.clone(), it))),
             status: SealingStatus::default(),
             max_encoded_size: Position(0),

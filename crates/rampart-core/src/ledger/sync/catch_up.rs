@@ -60,6 +60,17 @@ impl CatchUp {
         (self.is_follower, self.mean_entry_bytes) = (is_follower, None);
     }
 
+    /// Replaces the verifier after a change of the chain.
+    pub fn set_context(&mut self, context: Context) {
+        self.verified_certificates = VerifiedCertificates::new(context.clone());
+        self.context = context;
+    }
+
+    /// Returns whether the stored log has not reached a target yet.
+    pub fn has_target(&self) -> bool {
+        self.target.is_some()
+    }
+
     /// Returns the log size at which the download ends, while one runs.
     pub fn get_target_size(&self) -> Option<Position> {
         self.download.as_ref().map(Download::get_end)
@@ -75,21 +86,26 @@ impl CatchUp {
         }
     }
 
-    /// Makes a peer's unverified `certificate` the target. After a fork, consensus supplies none.
+    /// Makes a peer's unverified `certificate` the target, while consensus supplies none.
     pub fn follow_peer(
         &mut self,
         log: &Log,
-        certificate: Box<CommitCertificate>,
+        (sender, certificate): (ServerIndex, Box<CommitCertificate>),
         sources: &mut Sources,
+        effects: &mut Effects,
     ) {
         let (head, checkpoint) = (log.get_head(), certificate.checkpoint);
         let (verifier, statement) = (&self.context.verifier, certificate.to_statement());
-        if checkpoint.commit_index > head.commit_index
+        if checkpoint.commit_index
+            > self.get_target_index().unwrap_or_default().max(head.commit_index)
             && checkpoint.commit_index.get_epoch() == log.get_epoch()
             && checkpoint.log_size >= head.log_size
-            && verifier.verify_quorum(&statement, &certificate.quorum).is_ok()
+            && sources.get_reachable().contains(sender)
         {
-            self.raise_target(certificate, sources);
+            match verifier.verify_quorum(&statement, &certificate.quorum) {
+                Ok(()) => self.raise_target(certificate, sources),
+                Err(error) => sources.exclude_peer(sender, &error, effects),
+            }
         }
     }
 
@@ -110,7 +126,7 @@ impl CatchUp {
         &mut self,
         sender: ServerIndex,
         range: PositionRange,
-        mut chunk: Box<LogChunk>,
+        (mut chunk, chain): (Box<LogChunk>, std::sync::Arc<rampart_types::ConfigurationChain>),
         effects: &mut Effects,
     ) {
         if let Some(download) = &mut self.download {
@@ -126,7 +142,7 @@ impl CatchUp {
             };
             let is_anchored = self.anchor.is_some();
             download.start_job(
-                ChunkJob { sender, range, chunk, is_anchored, certificate_check },
+                ChunkJob { sender, range, chunk, chain, is_anchored, certificate_check },
                 effects,
             );
         }

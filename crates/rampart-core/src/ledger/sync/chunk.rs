@@ -87,6 +87,8 @@ pub(in crate::ledger) struct ChunkJob {
     pub sender: ServerIndex,
     pub range: PositionRange,
     pub chunk: Box<LogChunk>,
+    /// Verifies the certificates of `chunk`.
+    pub chain: std::sync::Arc<rampart_types::ConfigurationChain>,
     /// Whether the range ends at a state of this server's own log, and so needs no epoch proof.
     pub is_anchored: bool,
     pub certificate_check: CertificateCheck,
@@ -115,7 +117,7 @@ pub(in crate::ledger) struct DecodedChunk {
 
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
-        let Self { sender, range, chunk, is_anchored, certificate_check } = self;
+        let Self { sender, range, chunk, is_anchored, certificate_check, .. } = self;
         let result =
             decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {
                 match is_anchored {

@@ -1,6 +1,6 @@
 //! Answers a request for stored data. For a peer, the uplink scheduler decides when (S1).
 
-use crate::ledger::chain::read_kept_final_state;
+use crate::ledger::chain::read_transition;
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::{prove_difference, prove_prefix};
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
@@ -9,7 +9,7 @@ use crate::protocol::{
     DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload,
     PositionRange,
 };
-use rampart_types::{Epoch, Position, ServerIndex};
+use rampart_types::{ControlSummary, Epoch, Position, ServerIndex};
 
 pub(in crate::ledger) struct Serving {
     /// Twice the size that equal peers request.
@@ -81,8 +81,9 @@ fn read_reply(
         DataRequest::Head => state.map(|state| LedgerMessage::Head(Box::new(state))),
         DataRequest::Entries(range) => read_chunk(log, head, epoch, range, chunk_bytes)?
             .map(|chunk| LedgerMessage::Entries { range, chunk: Box::new(chunk) }),
-        DataRequest::Transition(position) => read_kept_final_state(log, head.log_size, position)?
-            .map(|it| LedgerMessage::Transition(Box::new(it))),
+        DataRequest::Transition(number) => {
+            read_transition(log, number)?.map(|it| LedgerMessage::Transition(Box::new(it)))
+        }
         DataRequest::DayProof(day) if day >= head.day => None,
         DataRequest::DayProof(day) => (log.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),
@@ -106,7 +107,16 @@ fn read_chunk(
     let state_size = state.certificate.checkpoint.log_size;
     let consistency_proof = log.prove_consistency(chunk_end, state_size)?;
     let is_earlier_epoch = state.certificate.checkpoint.commit_index.get_epoch() < epoch;
-    let has_proof = is_earlier_epoch && head.commit_index >= epoch.get_start_index();
+    // The requester trusts a certificate of earlier members only within the log of the newest ones.
+    let is_retired = log.get_head().is_some_and(|it| {
+        let is_final = matches!(it.resume_state.control, ControlSummary::Final { .. });
+        it != state
+            && (is_final
+                || it.certificate.checkpoint.committee_digest
+                    != state.certificate.checkpoint.committee_digest)
+    });
+    let has_proof =
+        (is_earlier_epoch || is_retired) && head.commit_index >= epoch.get_start_index();
     let epoch_proof = if has_proof { prove_prefix(log, state_size)? } else { None };
     Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof }))
 }

@@ -71,13 +71,18 @@ pub(in crate::ledger) struct Sources {
     pub random: rand_chacha::ChaCha8Rng,
 }
 
+fn count_window_chunks(committee: Committee) -> usize {
+    MIN_CHUNKS_PER_WINDOW
+        .max(committee.get_weak_quorum())
+        .min(MAX_REQUESTS_PER_SOURCE * committee.get_size())
+}
+
 impl Sources {
     pub fn new(committee: Committee, config: &LedgerConfig, seed: u64) -> Self {
         Self {
             request_timeout: config.request_timeout,
             max_chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
-            chunks_per_window: (MIN_CHUNKS_PER_WINDOW.max(committee.get_weak_quorum()))
-                .min(MAX_REQUESTS_PER_SOURCE * committee.get_size()),
+            chunks_per_window: count_window_chunks(committee),
             peers: PeerTable::new(committee),
             source_count: committee.get_size(),
             max_faulty_count: committee.get_max_faulty(),
@@ -90,6 +95,14 @@ impl Sources {
             hedges_early: false,
             random: rand::SeedableRng::seed_from_u64(seed ^ 2),
         }
+    }
+
+    /// Adopts another `committee`, and the peer indexes below `peer_count`.
+    pub fn reconfigure(&mut self, committee: Committee, peer_count: usize) {
+        self.peers.reconfigure(committee, peer_count);
+        self.trackers.iter_mut().for_each(|tracker| tracker.add_sources(peer_count));
+        (self.max_faulty_count, self.chunks_per_window) =
+            (committee.get_max_faulty(), count_window_chunks(committee));
     }
 
     pub fn handle_link(&mut self, peer: ServerIndex, event: LinkEvent) {

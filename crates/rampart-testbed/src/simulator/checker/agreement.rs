@@ -15,37 +15,32 @@ struct SignedCheckpoint {
 /// A checkpoint is certifiable once the liars could complete the honest shares to a certificate.
 /// The run must later pass every certifiable index, so comparing all later checkpoints with the
 /// recorded ones also checks that whatever was certifiable survives.
+#[derive(Default)]
 pub struct AgreementChecker {
-    /// The honest shares that the liars need for a certificate.
-    required_share_count: usize,
     checkpoints: BTreeMap<CommitIndex, SignedCheckpoint>,
     /// Each time at which the highest certifiable index rose, with that index.
     certifiable_indexes: Vec<(Duration, CommitIndex)>,
 }
 
 impl AgreementChecker {
-    /// Returns a checker for which `required_share_count` honest shares make a certificate.
-    pub fn new(required_share_count: usize) -> Self {
-        Self { required_share_count, checkpoints: BTreeMap::new(), certifiable_indexes: Vec::new() }
-    }
-
     /// Returns the highest index that was certifiable before `time`.
     pub fn get_certifiable_index(&self, time: Duration) -> CommitIndex {
         let count = self.certifiable_indexes.partition_point(|(since, _)| *since < time);
         self.certifiable_indexes[..count].last().map_or(CommitIndex(0), |(_, index)| *index)
     }
 
-    /// Records a share that an honest server has sent.
+    /// Records a share that an honest server has sent. The liars need `required_share_count` of them.
     pub fn observe_share(
         &mut self,
         now: Duration,
         server: ServerIndex,
         checkpoint: Checkpoint,
+        required_share_count: usize,
     ) -> Result<(), Violation> {
         let index = checkpoint.commit_index;
         let signers = self.record_checkpoint(server, checkpoint)?;
         signers.insert(server);
-        if signers.len() >= self.required_share_count
+        if signers.len() >= required_share_count
             && index > self.get_certifiable_index(Duration::MAX)
         {
             self.certifiable_indexes.push((now, index));

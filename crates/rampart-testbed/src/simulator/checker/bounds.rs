@@ -5,7 +5,7 @@ use crate::simulator::server::Process;
 use rampart_core::consensus::{MAX_QUEUED_BYTES, MAX_UNEXECUTED_COMMITS, PENDING_WINDOW_ROUNDS};
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::LedgerRequest;
-use rampart_types::{Federation, ServerIndex};
+use rampart_types::ServerIndex;
 
 /// The twins that may be pending for each peer, with room for an allowance that a stall raises.
 const MAX_PENDING_TWINS_PER_PEER: u64 = 64;
@@ -16,7 +16,7 @@ const MAX_BURST_COMMIT_COUNT: u64 = 128;
 
 /// Checks the queues that the process's last status and its driver show.
 pub fn check_queues(
-    federation: &Federation,
+    server_count: usize,
     gc_depth: u64,
     server: ServerIndex,
     process: &Process,
@@ -30,7 +30,7 @@ pub fn check_queues(
         (
             "pending vertices",
             status.pending_vertex_count,
-            federation.committee.get_size() as u64 * (round_count + MAX_PENDING_TWINS_PER_PEER),
+            server_count as u64 * (round_count + MAX_PENDING_TWINS_PER_PEER),
         ),
         ("bytes of queued events", status.queued_event_bytes, MAX_QUEUED_BYTES as u64),
         (

@@ -1,13 +1,16 @@
 //! Checks every served entry against an independent replay of the ledger's rules (L1 to L4, D4).
 
-use crate::{byzantine::LIAR_ACCOUNT_INDEX, simulator::model_crypto::ModelKeys};
+use crate::{
+    byzantine::LIAR_ACCOUNT_INDEX,
+    simulator::{keyring::OwnEvents, model_crypto::ModelKeys},
+};
 use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_types::crypto::{AccountSigner, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed, compute_next_seed};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    AccountKey, Checkpoint, Day, DayEnd, Digest, Entry, EntryContent, Event, EventId, EventKind,
-    Federation, Parameters, Position, Verdict,
+    AccountKey, CertifiedState, Checkpoint, Configuration, ControlSummary, Day, DayEnd, Digest,
+    Entry, EntryContent, Event, EventId, EventKind, Federation, Parameters, Position, Verdict,
 };
 use std::{collections::HashMap, sync::Arc};
 
@@ -16,6 +19,8 @@ pub struct LogChecker {
     federation: Arc<Federation>,
     verifier: Arc<dyn Verifier>,
     pub submitted_events: HashMap<EventId, Event>,
+    own_events: OwnEvents,
+    configurations: Vec<Configuration>,
     /// The key of the liars' account in the model scheme and in the real one.
     liar_accounts: [AccountKey; 2],
     pub entries: Vec<Entry>,
@@ -39,10 +44,16 @@ fn require(condition: bool, reason: impl FnOnce() -> String) -> Result<(), Strin
 
 impl LogChecker {
     /// Returns an empty log.
-    pub fn new(federation: Arc<Federation>, verifier: Arc<dyn Verifier>) -> Self {
+    pub fn new(
+        federation: Arc<Federation>,
+        verifier: Arc<dyn Verifier>,
+        own_events: OwnEvents,
+    ) -> Self {
         let frontier = MerkleFrontier::default();
         Self {
             day_seed: compute_first_seed(&federation.id),
+            own_events,
+            configurations: vec![federation.configuration.clone()],
             control_state: ControlState::new(&federation.genesis),
             parameters: vec![federation.parameters.clone()],
             day_parameters: vec![federation.get_parameters().into()],
@@ -80,6 +91,7 @@ impl LogChecker {
         self.control_state.apply_entry(entry);
         if self.control_state.get_final_position() == Some(entry.position) {
             self.parameters.push(self.control_state.build_parameters());
+            self.configurations.push(self.control_state.get_configuration().clone());
         }
         self.entries.push(entry.clone());
         self.frontier.push(entry.compute_leaf_hash());
@@ -95,6 +107,23 @@ impl LogChecker {
         })
     }
 
+    /// Checks that the members at the end of an observed `state` have signed it, or at a final commit
+    /// the previous ones.
+    pub fn check_certificate(&self, state: &CertifiedState) -> Result<(), String> {
+        let certificate = &state.certificate;
+        let is_final = matches!(state.resume_state.control, ControlSummary::Final { .. });
+        let changes = self.control_state.get_activated_changes();
+        let count =
+            changes.partition_point(|it| it.final_time.position <= certificate.checkpoint.log_size);
+        let signers = &self.configurations[count - usize::from(is_final)];
+        require(certificate.checkpoint.committee_digest == signers.committee_digest, || {
+            "committee_digest is wrong".into()
+        })?;
+        signers
+            .verify_quorum(&*self.verifier, &certificate.to_statement(), &certificate.quorum)
+            .map_err(|error| error.to_string())
+    }
+
     fn check_event(
         &mut self,
         position: Position,
@@ -103,7 +132,8 @@ impl LogChecker {
     ) -> Result<(), String> {
         let (header, parameters) =
             (event.get_header(), &self.parameters[self.parameters.len() - 1]);
-        let is_submitted = self.submitted_events.get(&event.get_id()) == Some(event);
+        let is_submitted = self.submitted_events.get(&event.get_id()) == Some(event)
+            || self.own_events.lock().get(&event.get_id()) == Some(event);
         require(is_submitted || self.is_signed_by_liars(event), || {
             format!("no client signed {event:?}")
         })?;
@@ -149,8 +179,11 @@ impl LogChecker {
             certificate.day == self.day && proof_digest == Some(certificate.proof_digest),
             || format!("{certificate:?} is not for the chain of day {}", self.day),
         )?;
-        let verification =
-            self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
+        let verification = self.control_state.get_configuration().verify_quorum(
+            &*self.verifier,
+            &certificate.to_statement(),
+            &certificate.quorum,
+        );
         verification.map_err(|error| error.to_string())?;
         self.day = self.day + 1;
         self.day_parameters.extend(self.parameters.last().map(DayParameters::from));

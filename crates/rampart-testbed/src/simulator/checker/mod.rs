@@ -9,20 +9,20 @@ mod violation;
 
 pub use violation::Violation;
 
-use super::{Scenario, keys::RecordingSigner, server::Process};
+use super::{Scenario, keyring::OwnEvents, keys::Keys, server::Process};
 use agreement::AgreementChecker;
 use day::DayChecker;
 use log::LogChecker;
 use rampart_core::ledger::{CertifiedBlock, StoreError};
 use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message, RecoveryReply};
 use rampart_storage::LogReader;
-use rampart_types::crypto::Verifier;
+
 use rampart_types::{
-    Checkpoint, CommitIndex, Day, Entry, Event, EventId, Federation, Position, Round, ServerIndex,
-    ServerSet, Statement,
+    Checkpoint, CommitIndex, Day, Entry, Event, EventId, Position, Round, ServerIndex, ServerSet,
+    Statement, Vertex,
 };
 use signing::{SigningChecker, get_round_offset};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 /// What one server has served from its current disk.
 #[derive(Clone, Default)]
@@ -34,8 +34,9 @@ struct ServedHistory {
 
 /// Passes each observation to the checkers that it concerns.
 pub struct Checker {
-    federation: Arc<Federation>,
-    verifier: Arc<dyn Verifier>,
+    keys: Keys,
+    server_count: usize,
+    pub(super) own_events: OwnEvents,
     liars: ServerSet,
     /// The servers on whose disks a fault has flipped a bit.
     pub(super) corrupted_servers: ServerSet,
@@ -48,24 +49,25 @@ pub struct Checker {
 }
 
 impl Checker {
-    pub(super) fn new(
-        scenario: &Scenario,
-        federation: Arc<Federation>,
-        verifier: Arc<dyn Verifier>,
-    ) -> Self {
-        let committee = scenario.committee;
-        let required_share_count = committee.get_quorum() - scenario.liars.len();
+    pub(super) fn new(scenario: &Scenario, keys: Keys) -> Self {
+        let (committee, own_events) = (scenario.committee, OwnEvents::default());
+        let required_share_count = scenario.get_min_committee().get_quorum() - scenario.liars.len();
         Self {
             liars: scenario.get_liar_set(),
             corrupted_servers: ServerSet::EMPTY,
             signing: SigningChecker::new(committee),
-            agreement: AgreementChecker::new(required_share_count),
-            log: LogChecker::new(federation.clone(), verifier.clone()),
+            agreement: AgreementChecker::default(),
+            log: LogChecker::new(
+                keys.federation.clone(),
+                keys.verifier.clone(),
+                own_events.clone(),
+            ),
             days: DayChecker::new(scenario, required_share_count),
             served: vec![ServedHistory::default(); committee.get_size()],
             latest_checkpoint: None,
-            federation,
-            verifier,
+            keys,
+            server_count: committee.get_size(),
+            own_events,
         }
     }
 
@@ -175,20 +177,28 @@ impl Checker {
         now: Duration,
         sender: ServerIndex,
         message: &Message,
-        signer: &RecordingSigner,
     ) -> Result<(), Violation> {
         match (message, message.get_consensus_message()) {
             _ if self.liars.contains(sender) => Ok(()),
             (Message::Consensus(tagged), Some(ConsensusMessage::Vertex(vertex)))
-                if vertex.author == sender =>
+                if self.is_author(sender, tagged, vertex) =>
             {
-                self.signing
-                    .observe_vertex(vertex, get_round_offset(tagged.get_configuration_number()))
+                self.signing.observe_vertex(
+                    sender,
+                    vertex,
+                    get_round_offset(tagged.get_configuration_number()),
+                )
             }
             (_, Some(ConsensusMessage::CheckpointShare { commit_index, share })) => {
-                match signer.find_statement(share) {
+                let statement = self.keys.statements[sender.as_usize()].lock().get(share).copied();
+                match statement {
                     Some(Statement::Checkpoint(signed)) if signed.commit_index == *commit_index => {
-                        self.agreement.observe_share(now, sender, signed)
+                        self.agreement.observe_share(
+                            now,
+                            sender,
+                            signed,
+                            self.count_required_shares(&signed),
+                        )
                     }
                     statement => {
                         let reason = format!("share of index {commit_index} signs {statement:?}");
@@ -205,6 +215,22 @@ impl Checker {
             }
             _ => Ok(()),
         }
+    }
+
+    fn is_author(&self, sender: ServerIndex, message: &ConsensusMessage, vertex: &Vertex) -> bool {
+        let number = message.get_configuration_number().unwrap_or_default();
+        self.keys.configurations.lock()[&number].1.find_member(sender) == Some(vertex.author)
+    }
+
+    /// Returns the honest shares with which the liars could certify `checkpoint`.
+    fn count_required_shares(&self, checkpoint: &Checkpoint) -> usize {
+        let configurations = self.keys.configurations.lock();
+        let (_, members) = configurations
+            .values()
+            .find(|it| it.0 == checkpoint.committee_digest)
+            .expect("its signer runs it");
+        members.get_committee().get_quorum()
+            - self.liars.iter().filter_map(|it| members.find_member(it)).count()
     }
 
     pub(super) fn observe_delivery(
@@ -246,13 +272,7 @@ impl Checker {
         self.check_unobserved_entries(server, reader)?;
         let certificate = &block.state.certificate;
         let (checkpoint, index) = (certificate.checkpoint, certificate.checkpoint.commit_index);
-        let verification =
-            self.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum);
-        verification.map_err(|error| Violation::InvalidCertificate {
-            server,
-            index,
-            reason: error.to_string(),
-        })?;
+
         self.agreement.observe_served(server, checkpoint, fresh_at)?;
         self.days.observe_day(now, server, checkpoint.day)?;
         let history = &mut self.served[server.as_usize()];
@@ -261,7 +281,12 @@ impl Checker {
         if self.latest_checkpoint.is_none_or(|latest| latest.commit_index < index) {
             self.latest_checkpoint = Some(checkpoint);
         }
-        self.check_entries(server, previous_size.unwrap_or_default(), &block.entries, &checkpoint)
+        self.check_entries(server, previous_size.unwrap_or_default(), &block.entries, &checkpoint)?;
+        self.log.check_certificate(&block.state).map_err(|reason| Violation::InvalidCertificate {
+            server,
+            index,
+            reason,
+        })
     }
 
     /// Checks that the `peers` that `server` bans, or excludes as equivocators, are faulty (S3).
@@ -310,7 +335,7 @@ impl Checker {
         let number = process.view.consensus.configuration_number.0 as usize;
         // A start with a corrupt log can be in a configuration that no server has served yet.
         let Some(parameters) = self.log.parameters.get(number) else { return Ok(()) };
-        bounds::check_queues(&self.federation, parameters.gc_depth, server, process)
+        bounds::check_queues(self.server_count, parameters.gc_depth, server, process)
     }
 
     /// Reads a server's whole log from its disk, and compares it with what servers have served.

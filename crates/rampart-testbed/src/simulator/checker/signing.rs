@@ -75,8 +75,13 @@ impl SigningChecker {
     }
 
     /// Records a vertex that its honest author has sent.
-    pub fn observe_vertex(&mut self, vertex: &Arc<Vertex>, offset: u64) -> Result<(), Violation> {
-        let (server, round, digest) = (vertex.author, vertex.round + offset, *vertex.get_digest());
+    pub fn observe_vertex(
+        &mut self,
+        server: ServerIndex,
+        vertex: &Arc<Vertex>,
+        offset: u64,
+    ) -> Result<(), Violation> {
+        let (round, digest) = (vertex.round + offset, *vertex.get_digest());
         if !self.digests.insert((round, digest)) {
             return Ok(());
         }
@@ -180,7 +185,8 @@ mod tests {
     /// Rolls a server of 4 back from round 15 to round 10. Its peers then show `shown_rounds`.
     fn create_rollback(shown_rounds: [u64; 3]) -> SigningChecker {
         let mut checker = SigningChecker::new(Committee::new(4).unwrap());
-        (1..=15).for_each(|round| checker.observe_vertex(&create_vertex(round, 0), 0).unwrap());
+        (1..=15)
+            .for_each(|round| checker.observe_vertex(SERVER, &create_vertex(round, 0), 0).unwrap());
         checker.observe_disk_loss(SERVER, Some(Round(10)));
         checker.observe_recovery_request(SERVER, 7);
         for (round, responder) in shown_rounds.into_iter().zip(1..) {
@@ -192,15 +198,15 @@ mod tests {
     #[test]
     fn rollback_is_excused_only_if_no_awaited_responder_shows_it() {
         let twin = create_vertex(12, 1);
-        assert!(create_rollback([10, 10, 15]).observe_vertex(&twin, 0).is_ok());
-        assert!(create_rollback([10, 15, 10]).observe_vertex(&twin, 0).is_err());
+        assert!(create_rollback([10, 10, 15]).observe_vertex(SERVER, &twin, 0).is_ok());
+        assert!(create_rollback([10, 15, 10]).observe_vertex(SERVER, &twin, 0).is_err());
     }
 
     #[test]
     fn rollback_excuses_only_the_lost_rounds() {
         let mut checker = create_rollback([10, 10, 10]);
-        checker.observe_vertex(&create_vertex(15, 1), 0).unwrap();
-        checker.observe_vertex(&create_vertex(16, 0), 0).unwrap();
-        assert!(checker.observe_vertex(&create_vertex(16, 1), 0).is_err());
+        checker.observe_vertex(SERVER, &create_vertex(15, 1), 0).unwrap();
+        checker.observe_vertex(SERVER, &create_vertex(16, 0), 0).unwrap();
+        assert!(checker.observe_vertex(SERVER, &create_vertex(16, 1), 0).is_err());
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Ceremony, CeremonyError, Fault, Faults, Message, Signed,
-    encryption::{CIPHERTEXT_BYTES, decrypt_share},
+    encryption::{CIPHERTEXT_BYTES, ShareEncryption, decrypt_share},
     ensure_no_faults,
     signed::SignedDigest,
 };
@@ -11,7 +11,7 @@ use crate::crypto::{
     lagrange::get_evaluation_point,
     polynomial::{Commitment, SecretPolynomial},
 };
-use crate::{BlsSignature, ServerIndex};
+use crate::{BlsSignature, Committee, ServerIndex};
 use borsh::BorshSerialize;
 use commonware_cryptography::bls12381::primitives::group::Scalar;
 use commonware_math::algebra::Additive;
@@ -29,6 +29,26 @@ pub struct Dealing {
     /// The polynomial's value for each participant, encrypted, in index order.
     #[serde(with = "hex")]
     pub encrypted_shares: Vec<u8>,
+}
+
+impl Dealing {
+    /// Returns the one dealing of `secrets` for the key generation of `encryption`.
+    pub(super) fn derive(
+        encryption: &ShareEncryption,
+        committee: Committee,
+        dealer: ServerIndex,
+        secrets: &OperatorSecrets,
+    ) -> Self {
+        let mut rng =
+            ChaCha20Rng::from_seed(secrets.derive_seed("rampart/dealing/v1", &encryption.id.0));
+        let polynomial = SecretPolynomial::generate(committee.get_max_faulty(), &mut rng);
+        let encrypt_share = |recipient| {
+            let share = polynomial.evaluate(get_evaluation_point(recipient));
+            encryption.encrypt_share(dealer, recipient, &share, &mut rng)
+        };
+        let encrypted_shares = committee.iter().flat_map(encrypt_share).collect();
+        Self { commitment: polynomial.encode_commitment(), encrypted_shares }
+    }
 }
 
 impl Message for Dealing {
@@ -52,15 +72,11 @@ impl Ceremony {
     pub fn deal(&self, secrets: &OperatorSecrets) -> Result<Signed<Dealing>, CeremonyError> {
         let dealer = self.find_participant(secrets)?;
         self.verify_descriptors()?;
-        let mut rng = ChaCha20Rng::from_seed(secrets.derive_seed("rampart/dealing/v1", &self.id.0));
-        let polynomial = SecretPolynomial::generate(self.committee.get_max_faulty(), &mut rng);
-        let encrypt_share = |recipient| {
-            let share = polynomial.evaluate(get_evaluation_point(recipient));
-            self.encrypt_share(dealer, recipient, &share, &mut rng)
-        };
-        let encrypted_shares = self.committee.iter().flat_map(encrypt_share).collect();
-        let dealing = Dealing { commitment: polynomial.encode_commitment(), encrypted_shares };
-        Ok(Signed::new(dealing, &self.id, secrets))
+        Ok(Signed::new(
+            Dealing::derive(&self.encryption, self.committee, dealer, secrets),
+            &self.id,
+            secrets,
+        ))
     }
 
     /// Checks the dealing that `get_dealing` returns for each participant.
@@ -121,7 +137,7 @@ impl Dealings<'_> {
         secrets: &OperatorSecrets,
     ) -> Option<Scalar> {
         let sum = self.ceremony.committee.iter().try_fold(Scalar::zero(), |sum, dealer| {
-            let key = self.ceremony.derive_decryption_key(dealer, secrets);
+            let key = self.ceremony.encryption.derive_decryption_key(dealer, secrets);
             Some(sum + &decrypt_share(self.get_ciphertext(dealer, recipient), &key)?)
         })?;
         self.commitment_sum.verify_share(get_evaluation_point(recipient), &sum).then_some(sum)

@@ -3,9 +3,8 @@
 //! The decryption key of a share is the recipient's BLS signature on the plan and the dealer.
 //! Anyone can verify it, and it opens no other share, so publishing it proves a complaint.
 
-use super::Ceremony;
 use crate::crypto::{OperatorSecrets, bls};
-use crate::{BlsSignature, ServerIndex, build_server_message};
+use crate::{BlsPublicKey, BlsSignature, FederationId, ServerIndex, build_server_message};
 use commonware_codec::{Copying, Decode, DecodeExt, DecodeFixed, Encode, EncodeFixed};
 use commonware_cryptography::bls12381::{
     primitives::{
@@ -20,7 +19,16 @@ use rand::CryptoRng;
 pub(super) const CIPHERTEXT_BYTES: usize = 96 + 32 + 32;
 const DECRYPTION_TAG: &[u8] = b"rampart/share_key/v1";
 
-impl Ceremony {
+/// The encryption of one key generation.
+#[derive(Debug)]
+pub(super) struct ShareEncryption {
+    /// The ID of the founding's plan, or of a change.
+    pub id: FederationId,
+    /// The recipients' certificate keys, in index order.
+    pub certificate_keys: Vec<BlsPublicKey>,
+}
+
+impl ShareEncryption {
     /// Encrypts `share`. The descriptor of `recipient` must have been verified.
     pub(super) fn encrypt_share(
         &self,
@@ -29,7 +37,7 @@ impl Ceremony {
         share: &Scalar,
         rng: &mut impl CryptoRng,
     ) -> Vec<u8> {
-        let key = G2::decode_fixed(self.get_descriptor(recipient).certificate_key.0)
+        let key = G2::decode_fixed(self.certificate_keys[recipient.as_usize()].0)
             .expect("a verified certificate key is in G2");
         // The library restores the prefix `len(tag) || tag`.
         let target = &self.build_decryption_message(dealer)[1 + DECRYPTION_TAG.len()..];
@@ -54,7 +62,7 @@ impl Ceremony {
         key: &BlsSignature,
     ) -> bool {
         let message = self.build_decryption_message(dealer);
-        bls::verify_compressed(key, &message, &self.get_descriptor(recipient).certificate_key)
+        bls::verify_compressed(key, &message, &self.certificate_keys[recipient.as_usize()])
     }
 
     fn build_decryption_message(&self, dealer: ServerIndex) -> Vec<u8> {

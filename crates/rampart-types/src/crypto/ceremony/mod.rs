@@ -13,6 +13,7 @@ mod dealing;
 mod descriptor;
 mod encryption;
 mod plan;
+mod renewal;
 mod review;
 mod signed;
 #[cfg(test)]
@@ -21,6 +22,7 @@ mod tests;
 pub use dealing::{Dealing, Dealings};
 pub use descriptor::{Descriptor, DescriptorError, MAX_NAME_LENGTH, validate_name};
 pub use plan::{Ceremony, Plan, PlanError};
+pub use renewal::{CoinRenewal, CoinShare};
 pub use review::{Complaint, Outcome, Review};
 pub use signed::{Message, Signed};
 

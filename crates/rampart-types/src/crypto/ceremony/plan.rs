@@ -1,5 +1,6 @@
 //! The participants and parameters of one ceremony.
 
+use super::encryption::ShareEncryption;
 use super::{CeremonyError, Descriptor, DescriptorError, Signed};
 use crate::crypto::OperatorSecrets;
 use crate::parameters::encode_founding_parameters;
@@ -45,6 +46,7 @@ pub struct Ceremony {
     pub(super) plan: Plan,
     pub(super) id: FederationId,
     pub(super) committee: Committee,
+    pub(super) encryption: ShareEncryption,
 }
 
 impl Ceremony {
@@ -76,7 +78,11 @@ impl Ceremony {
             &parameters,
             &encode(&(&plan.accounts, &plan.participants)),
         ]);
-        Ok(Self { plan, id: FederationId(digest.0), committee })
+        let (id, certificate_keys) = (
+            FederationId(digest.0),
+            plan.participants.iter().map(|it| it.content.certificate_key).collect(),
+        );
+        Ok(Self { plan, id, committee, encryption: ShareEncryption { id, certificate_keys } })
     }
 
     /// Checks every descriptor. Takes about 2 ms a participant.

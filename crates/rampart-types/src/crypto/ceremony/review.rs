@@ -49,7 +49,7 @@ impl<'a> Dealings<'a> {
         let ceremony = self.ceremony;
         let reviewer = ceremony.find_participant(secrets)?;
         let find_complaint = |dealer| {
-            let decryption_key = ceremony.derive_decryption_key(dealer, secrets);
+            let decryption_key = ceremony.encryption.derive_decryption_key(dealer, secrets);
             let is_valid = self.is_share_valid(dealer, reviewer, &decryption_key);
             (!is_valid).then_some(Complaint { dealer, decryption_key })
         };
@@ -111,7 +111,7 @@ impl<'a> Dealings<'a> {
                 continue;
             }
             if !committee.contains(dealer)
-                || !ceremony.verify_decryption_key(dealer, reviewer, &decryption_key)
+                || !ceremony.encryption.verify_decryption_key(dealer, reviewer, &decryption_key)
             {
                 return Err(Fault::MalformedReview);
             }

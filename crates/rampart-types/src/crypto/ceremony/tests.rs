@@ -75,7 +75,7 @@ impl Attempt {
 
     fn replace_share(&mut self, dealer: u16, recipient: u16) {
         let (share, mut rng) = (Scalar::from_u64(5), ChaCha20Rng::seed_from_u64(2));
-        let ciphertext = self.ceremony.encrypt_share(
+        let ciphertext = self.ceremony.encryption.encrypt_share(
             ServerIndex(dealer),
             ServerIndex(recipient),
             &share,
@@ -89,7 +89,8 @@ impl Attempt {
 
     fn build_complaint(&self, dealer: u16, key_owner: usize) -> Complaint {
         let dealer = ServerIndex(dealer);
-        let decryption_key = self.ceremony.derive_decryption_key(dealer, &self.secrets[key_owner]);
+        let decryption_key =
+            self.ceremony.encryption.derive_decryption_key(dealer, &self.secrets[key_owner]);
         Complaint { dealer, decryption_key }
     }
 }
@@ -241,7 +242,7 @@ fn last_dealer_that_cancels_its_own_share_is_attributed() {
         |scalar| secrets::BlsSecretKey::from_scalar(scalar).unwrap().0.sk_to_pk().serialize();
     let mut rng = ChaCha20Rng::seed_from_u64(3);
     let encrypt_share = |recipient| {
-        attempt.ceremony.encrypt_share(
+        attempt.ceremony.encryption.encrypt_share(
             cheater,
             recipient,
             &(get_point(recipient) + &constant),

@@ -1,0 +1,112 @@
+//! Keeps a home's chain and keys in step with the log (M9, M10).
+
+use crate::{Home, HomeKeyring, PeerMismatch, ServerHandle, drivers::Drivers};
+use anyhow::Result;
+use rampart_core::ledger::Keyring;
+use rampart_types::api::{ConfigurationsReply, Role};
+use rampart_types::{ConfigurationNumber, Digest, Epoch};
+use std::{sync::Arc, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Stores each longer chain outside `data/`, so that a server that loses its disk still knows the
+/// members, and deletes retired keys.
+pub(super) async fn maintain_home(handle: ServerHandle, home: Home, drivers: Arc<Drivers>) {
+    let mut stored_digest = Digest(handle.get_federation().id.0);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let chain = handle.get_chain();
+        if chain.get_latest_configuration().number == ConfigurationNumber(0) {
+            continue;
+        }
+        let (handle, home, drivers) = (handle.clone(), home.clone(), drivers.clone());
+        let update = tokio::task::spawn_blocking(move || -> Result<Digest> {
+            let latest = chain.get_latest_configuration();
+            if latest.digest != stored_digest {
+                let configurations = chain.list_transitions_after(ConfigurationNumber(0)).to_vec();
+                home.write_chain(&ConfigurationsReply {
+                    configuration_number: latest.number,
+                    configurations,
+                })?;
+            }
+            if let Some(keyring) = &handle.0.keyring
+                && delete_retired_keys(&handle, keyring)?
+            {
+                drivers.update_identity_keys();
+            }
+            Ok(latest.digest)
+        });
+        match update.await.map_err(anyhow::Error::from).flatten() {
+            Ok(digest) => stored_digest = digest,
+            Err(error) => {
+                tracing::warn!(
+                    "cannot update the home after a change of the configuration: {error:#}"
+                );
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Returns a later epoch that `f + 1` members are in, while this server is no member. It has signed
+/// nothing that a resume could void, so it needs no step of its operator (M13).
+pub(super) async fn wait_for_later_epoch(handle: &ServerHandle) -> Epoch {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if handle.get_role() == Role::Member || handle.get_control_state().is_none() {
+            continue;
+        }
+        let get_epoch = |mismatch| match mismatch {
+            Some(PeerMismatch::Epoch(epoch)) => Some(epoch),
+            _ => None,
+        };
+        let mut epochs: Vec<_> =
+            handle.list_peers().into_iter().filter_map(|it| get_epoch(it.mismatch)).collect();
+        epochs.sort_unstable();
+        let epoch = epochs
+            .into_iter()
+            .nth_back(handle.get_configuration().get_committee().get_max_faulty());
+        if let Some(epoch) =
+            epoch.filter(|it| (handle.get_federation().epoch + 1..=Epoch::MAX).contains(it))
+        {
+            return epoch;
+        }
+    }
+}
+
+/// Old keys go once the log has a certificate of the newest members, who then need no resume of the
+/// old ones. Returns whether the identity key has changed.
+fn delete_retired_keys(handle: &ServerHandle, keyring: &HomeKeyring) -> Result<bool> {
+    let (chain, configuration) = (handle.get_chain(), handle.get_configuration());
+    if handle
+        .get_view()
+        .certificate
+        .is_none_or(|it| it.checkpoint.committee_digest != configuration.committee_digest)
+    {
+        return Ok(false);
+    }
+    if let Some(index) = configuration.find_member(&keyring.get_member_id()) {
+        let is_complete =
+            keyring.complete_rotation(&configuration.members[index.as_usize()].identity_key)?;
+        if is_complete {
+            tracing::info!("the rotation is complete, and the old keys are deleted; back up keys/");
+        }
+        return Ok(is_complete);
+    }
+    let key = keyring.derive_certificate_key();
+    let founders = handle.get_federation().configuration.members.iter();
+    let mut past_members = founders.chain(
+        chain
+            .list_transitions_after(ConfigurationNumber(0))
+            .iter()
+            .flat_map(|it| &it.change.members),
+    );
+    if matches!(handle.get_role(), Role::Leaving | Role::Removed)
+        && past_members.any(|it| it.certificate_key == key)
+    {
+        keyring.delete_certificate_key()?;
+        tracing::info!("this server is no member any more, and has deleted its certificate key");
+    }
+    Ok(false)
+}

@@ -1,0 +1,265 @@
+//! Changes of members and keys under load and faults (M4 to M10).
+
+use crate::support::*;
+use rampart_core::protocol::{CoinStep, ConsensusMessage, LedgerMessage, Message};
+use rampart_testbed::simulator::{
+    CrashKind, LinkEffect, LinkRule, MemberChanges, Scenario, Simulation, run_scenario,
+};
+use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use rayon::prelude::*;
+use std::{collections::BTreeSet, time::Duration};
+
+/// Returns a run whose first `founder_count` servers are members, with days that outlast a change.
+fn create_member_scenario(founder_count: usize, server_count: usize) -> Scenario {
+    let mut scenario = create_scenario(server_count);
+    scenario.member_changes = Some(MemberChanges::new(founder_count));
+    (scenario.parameters.min_member_count, scenario.parameters.day_min_duration_ms) =
+        (Some(4), 6000);
+    scenario
+}
+
+fn get_served_number(simulation: &Simulation) -> u32 {
+    simulation.get_checker().get_control_state().get_configuration().number.0
+}
+
+fn wait_for_dag(simulation: &mut Simulation, servers: ServerSet, number: u32) -> TestResult {
+    Ok(simulation.run_until("the servers extend the next DAG", |simulation| {
+        let mut statuses = servers.iter().map(|server| &get_view(simulation, server.0).consensus);
+        statuses.all(|it| it.configuration_number.0 == number && it.round > Round(8))
+    })?)
+}
+
+fn change_members(simulation: &mut Simulation, servers: ServerSet) -> TestResult {
+    let number = get_served_number(simulation) + 1;
+    simulation.change_members(servers);
+    simulation.run_until("the change is activated", |it| get_served_number(it) == number)?;
+    assert_eq!(simulation.get_members(), servers);
+    Ok(())
+}
+
+fn wait_for_selection(simulation: &mut Simulation) -> TestResult {
+    Ok(simulation.run_until("the dealings are selected", |simulation| {
+        simulation
+            .get_checker()
+            .get_control_state()
+            .get_key_generation()
+            .is_some_and(|it| it.get_selected().is_some())
+    })?)
+}
+
+fn count_disclosures(simulation: &Simulation) -> usize {
+    let messages = simulation.get_sent_messages().iter();
+    messages
+        .filter(|it| {
+            matches!(
+                it.message,
+                Message::Ledger(LedgerMessage::Coin { step: CoinStep::Disclosures(_), .. })
+            )
+        })
+        .count()
+}
+
+#[test]
+fn seeds_with_member_changes_keep_every_promise() {
+    let run_seed = |seed| {
+        let scenario =
+            Scenario::draw(seed, Committee::new(6 + seed as usize % 4)).with_member_changes();
+        run_scenario(scenario)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+            .configuration_number
+            .0
+    };
+    let change_count: u32 = (0..60).into_par_iter().map(run_seed).sum();
+    assert!(change_count >= 30, "{change_count} changes");
+}
+
+#[test]
+fn four_servers_become_seven_then_four_then_a_disjoint_set() -> TestResult {
+    let mut simulation = start_simulation(Scenario {
+        uses_real_cryptography: true,
+        ..create_member_scenario(4, 11)
+    })?;
+    for (servers, number) in
+        [build_set(0..7), build_set([1, 3, 4, 6]), build_set(7..11)].into_iter().zip(1..)
+    {
+        change_members(&mut simulation, servers)?;
+        let started_at = simulation.get_time();
+        save_event(&mut simulation, servers.iter().last().unwrap().0)?;
+        let pause = simulation.get_time() - started_at;
+        assert!(pause < Duration::from_secs(1), "{pause:?}");
+        wait_for_dag(&mut simulation, servers, number)?;
+    }
+    simulation.converge()?;
+    assert_eq!(count_disclosures(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn all_servers_lose_power_at_any_time_of_a_replacement() -> TestResult {
+    let run = |step_count: u32| -> TestResult<u32> {
+        let mut simulation = start_simulation(create_member_scenario(4, 6))?;
+        simulation.change_members(build_set(2..6));
+        simulation.run_for(Duration::from_millis(45) * step_count)?;
+        let (servers, number) = (build_set(0..6), get_served_number(&simulation));
+        servers.iter().for_each(|it| {
+            simulation.arm_crash(it, CrashKind::PowerLoss, u64::from(step_count % 7))
+        });
+        run_rounds(&mut simulation, 2)?;
+        servers.iter().for_each(|server| simulation.crash_server(server, CrashKind::PowerLoss));
+        servers.iter().try_for_each(|server| simulation.start_server(server))?;
+        wait_for_dag(&mut simulation, build_set(2..6), 1)?;
+        simulation.converge()?;
+        assert_eq!(get_served_number(&simulation), 1);
+        Ok(number)
+    };
+    let numbers = (0..100).into_par_iter().map(run).collect::<TestResult<BTreeSet<_>>>()?;
+    assert_eq!(numbers, [0, 1].into(), "the crashes enclose the switch");
+    Ok(())
+}
+
+#[test]
+fn all_switch_if_only_one_leaving_server_gets_the_transition_certificate() -> TestResult {
+    let mut simulation = start_simulation(create_member_scenario(4, 8))?;
+    simulation.change_members(build_set(4..8));
+    simulation.run_until("a server executes the final commit", |simulation| {
+        (0..4).any(|server| get_view(simulation, server).executed.unwrap().gc_round == Round(0))
+    })?;
+    let is_certification = |message: &Message| {
+        use ConsensusMessage::{Certificate, CheckpointAggregate, CheckpointShare};
+        matches!(
+            message.get_consensus_message(),
+            Some(Certificate(_) | CheckpointAggregate { .. } | CheckpointShare { .. })
+        )
+    };
+    let rule = LinkRule::new(build_set(0..4), build_set(1..4), LinkEffect::Drop(1.0));
+    let rule = simulation.add_rule(rule.with_selector(is_certification));
+    wait_for_dag(&mut simulation, build_set(4..8), 1)?;
+    simulation.remove_rule(rule);
+    simulation.run_until("all founders know that they are removed", |simulation| {
+        let founders = &simulation.get_context(ServerIndex(0)).federation.configuration.members;
+        (0..).zip(founders).all(|(server, it)| {
+            get_view(simulation, server).control_state.as_ref().unwrap().is_removed(&it.id)
+        })
+    })?;
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn members_recover_invalid_shares_while_the_log_waits_for_them() -> TestResult {
+    let mut scenario = create_member_scenario(4, 7);
+    scenario.member_changes.as_mut().unwrap().cheating_dealers =
+        build_set(0..7).iter().map(|it| (it, 2)).collect();
+    let mut simulation = start_simulation(scenario)?;
+    simulation.change_members(build_set(0..7));
+    wait_for_selection(&mut simulation)?;
+    let victims = build_set(5..7);
+    victims.iter().for_each(|it| simulation.crash_server(it, CrashKind::Kill));
+    wait_for_dag(&mut simulation, build_set(0..5), 1)?;
+    (0..2).for_each(|it| simulation.stop_server(ServerIndex(it)));
+    assert_eq!(count_disclosures(&simulation), 0);
+    victims.iter().try_for_each(|it| simulation.start_server(it))?;
+    simulation.converge()?;
+    assert!(count_disclosures(&simulation) >= 6);
+    Ok(())
+}
+
+#[test]
+fn a_false_complaint_discloses_no_key() -> TestResult {
+    use rampart_core::protocol::Envelope;
+    let mut simulation = start_simulation(create_member_scenario(4, 5))?;
+    change_members(&mut simulation, build_set(0..5))?;
+    let dealings =
+        simulation.get_checker().get_control_state().get_coin_dealings().unwrap().clone();
+    let step = CoinStep::Complaints(
+        dealings.dealings.keys().map(|it| (*it, Default::default())).collect(),
+    );
+    let message = Message::Ledger(LedgerMessage::Coin { dealings_digest: dealings.digest, step });
+    simulation.send_envelope(ServerIndex(0), Envelope::new(build_set(1..5), vec![message]))?;
+    simulation.converge()?;
+    assert_eq!(count_disclosures(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn commits_continue_and_the_change_aborts_while_too_many_joiners_are_absent() -> TestResult {
+    let mut simulation = start_simulation(create_member_scenario(4, 7))?;
+    simulation.change_members(build_set(0..7));
+    let get_pending =
+        |it: &Simulation| it.get_checker().get_control_state().get_pending_change().map(|it| it.id);
+    simulation.run_until("the change is pending", |it| get_pending(it).is_some())?;
+    let (joiners, first_id) = (build_set(4..7), get_pending(&simulation));
+    joiners.iter().for_each(|it| simulation.wipe_disk(it));
+    simulation.run_until("the change starts again", |it| get_pending(it) != first_id)?;
+    assert_eq!(get_served_number(&simulation), 0);
+    save_event(&mut simulation, 0)?;
+    // More than `f` joiners have lost their disks, and their ordered records show that they signed nothing.
+    joiners.iter().try_for_each(|it| simulation.start_server(it))?;
+    wait_for_dag(&mut simulation, build_set(0..7), 1)?;
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn more_than_f_members_rotate_their_keys_with_restarts_around_the_switch() -> TestResult {
+    let mut simulation = start_simulation(Scenario {
+        uses_real_cryptography: true,
+        ..create_member_scenario(4, 5)
+    })?;
+    change_members(&mut simulation, build_set(0..5))?;
+    wait_for_dag(&mut simulation, build_set(0..5), 1)?;
+    [0, 1, 2, 4].into_iter().for_each(|it| simulation.rotate_keys(ServerIndex(it)));
+    let count_rotated = |it: &Simulation| {
+        it.get_checker()
+            .get_control_state()
+            .get_configuration()
+            .members
+            .iter()
+            .filter(|it| it.id.0 != it.identity_key.0)
+            .count()
+    };
+    while count_rotated(&simulation) < 4 {
+        wait_for_selection(&mut simulation)?;
+        let number = get_served_number(&simulation);
+        for server in [1, 4].map(ServerIndex) {
+            simulation.crash_server(server, CrashKind::PowerLoss);
+            simulation.start_server(server)?;
+            simulation.run_until("the change is activated", |it| get_served_number(it) > number)?;
+        }
+    }
+    simulation.converge()?;
+    assert_eq!(simulation.get_members(), build_set(0..5));
+    Ok(())
+}
+
+#[test]
+fn a_member_misses_five_changes_and_then_loses_its_disk() -> TestResult {
+    let mut simulation = start_simulation(create_member_scenario(5, 10))?;
+    let server = ServerIndex(4);
+    simulation.crash_server(server, CrashKind::PowerLoss);
+    for others in [[0, 1, 2, 5], [0, 1, 5, 6], [0, 5, 6, 7], [0, 6, 7, 8], [0, 7, 8, 9]] {
+        change_members(&mut simulation, build_set(others.into_iter().chain([4])))?;
+    }
+    simulation.start_server(server)?;
+    wait_for_dag(&mut simulation, build_set([4]), 5)?;
+    simulation.run_until("it signs", |it| it.get_checker().get_sent_round(server).0 > 5 << 32)?;
+    simulation.wipe_disk(server);
+    simulation.start_server(server)?;
+    simulation.run_until("it recovers", |it| get_view(it, 4).consensus.signing_floor > Round(0))?;
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn the_log_survives_if_removed_servers_delete_their_data_and_all_others_lose_power() -> TestResult {
+    let mut simulation = start_simulation(create_member_scenario(4, 8))?;
+    change_members(&mut simulation, build_set(4..8))?;
+    simulation.run_until("the assignment is complete", |it| {
+        it.get_checker().get_control_state().is_assignment_complete()
+    })?;
+    build_set(0..4).iter().for_each(|it| simulation.stop_server(it));
+    build_set(4..8).iter().for_each(|it| simulation.crash_server(it, CrashKind::PowerLoss));
+    // It reads the whole log of each member.
+    simulation.converge()?;
+    Ok(())
+}

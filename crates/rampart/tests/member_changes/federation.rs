@@ -1,0 +1,196 @@
+//! Founders and joiners as their operators run them, and a client's load.
+
+use crate::support::command::{CommandResult, RunningCommand, run_rampart};
+use crate::support::{TestCluster, wait_until};
+use rampart::cluster::{PortRange, find_free_ports};
+use rampart_client::{FederationClient, SubmitOutcome};
+use rampart_types::api::Receipt;
+use rampart_types::{EventKind, crypto::AccountSigner};
+use serde_json::Value;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{collections::BTreeMap, sync::Arc, thread};
+
+/// Server `i` has the home `server-i`. The founders come first.
+pub struct TestFederation {
+    pub cluster: TestCluster,
+    founder_count: usize,
+    joiners: BTreeMap<usize, RunningCommand>,
+    ports: PortRange,
+    pub urls: Vec<String>,
+}
+
+impl TestFederation {
+    /// Starts the founders, and reserves the ports of the others.
+    pub fn start(founder_count: usize, server_count: usize) -> Self {
+        let cluster = TestCluster::start_with(founder_count, |spec| {
+            (spec.test_account_count, spec.parameters.day_min_duration_ms) = (1, 4000);
+        });
+        let ports = find_free_ports(2 * server_count).unwrap();
+        let mut urls = cluster.get_urls();
+        urls.extend(
+            (founder_count..server_count).map(|it| {
+                format!("http://127.0.0.1:{}", usize::from(ports.base_port) + 2 * it + 1)
+            }),
+        );
+        Self { cluster, founder_count, joiners: BTreeMap::new(), ports, urls }
+    }
+
+    pub fn run(&self, arguments: &str) -> CommandResult {
+        run_rampart(self.cluster.get_directory(), arguments)
+    }
+
+    pub fn run_as(&self, index: usize, arguments: &str) -> CommandResult {
+        self.run(&format!("{arguments} --home server-{index}"))
+    }
+
+    /// Creates the home of a joiner with the further `options` of `init`, and starts it.
+    pub fn start_joiner(&mut self, index: usize, options: &str) {
+        let port = usize::from(self.ports.base_port) + 2 * index;
+        let addresses =
+            format!("--address 127.0.0.1:{port} --api-listen-address 127.0.0.1:{}", port + 1);
+        self.run_as(
+            index,
+            format!("init --name server-{index} {addresses} --genesis genesis.json {options}")
+                .trim(),
+        )
+        .expect_success();
+        self.start_server(index);
+    }
+
+    pub fn start_server(&mut self, index: usize) {
+        if index < self.founder_count {
+            return self.cluster.start_server(index);
+        }
+        self.joiners.insert(
+            index,
+            RunningCommand::start(
+                self.cluster.get_directory(),
+                &format!("run --home server-{index}"),
+            ),
+        );
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        match self.joiners.remove(&index) {
+            Some(process) => drop(process),
+            None => self.cluster.kill(index),
+        }
+    }
+
+    /// Returns the first status of server `index` whose `field` is `expected`.
+    pub fn wait_for_status(&self, index: usize, field: &str, expected: impl Into<Value>) -> Value {
+        let (expected, mut status) = (expected.into(), Value::Null);
+        wait_until(&format!("server {index} has {field} {expected}"), || {
+            status = serde_json::from_str(
+                &self.run(&format!("status --json --server {}", self.urls[index])).stdout,
+            )
+            .unwrap_or_default();
+            status[field] == expected
+        });
+        status
+    }
+
+    /// Waits until each of `members` is current in configuration `number`.
+    pub fn wait_for_members(&self, members: &[usize], number: u32) {
+        for &index in members {
+            self.wait_for_status(index, "configuration_number", number);
+            let status = self.wait_for_status(index, "state", "current");
+            assert_eq!(
+                (&status["role"], &status["member_count"]),
+                (&"member".into(), &members.len().into()),
+                "{status}"
+            );
+        }
+    }
+
+    /// Proposes `options` with the first of `voters`, and votes with the others.
+    pub fn pass_proposal(&self, voters: &[usize], options: &str) {
+        let proposal =
+            self.run_as(voters[0], &format!("proposal create {options} --json")).expect_json(0);
+        let vote = format!(
+            "proposal vote {} yes --server {}",
+            proposal["id"].as_str().unwrap(),
+            self.urls[voters[0]]
+        );
+        voters[1..].iter().for_each(|voter| _ = self.run_as(*voter, &vote).expect_success());
+    }
+
+    /// Saves the chain of server `index` as `chain.json`.
+    pub fn save_chain(&self, index: usize) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let server = rampart_client::ServerClient::new(&self.urls[index]).unwrap();
+        let reply = runtime.block_on(server.get_configurations(Default::default())).unwrap();
+        std::fs::write(
+            self.cluster.get_directory().join("chain.json"),
+            serde_json::to_vec(&reply).unwrap(),
+        )
+        .unwrap();
+    }
+
+    /// Returns a client of all servers that has only the genesis.
+    pub fn create_client(&self) -> FederationClient {
+        FederationClient::new(self.cluster.federation.clone(), self.urls.clone()).unwrap()
+    }
+}
+
+/// A client that submits events without a pause, and repeats each one until it is saved.
+pub struct Load {
+    is_stopped: Arc<AtomicBool>,
+    saved_count: Arc<AtomicUsize>,
+    thread: Option<thread::JoinHandle<Vec<(Instant, Receipt)>>>,
+}
+
+impl Load {
+    pub fn start(client: FederationClient) -> Self {
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let saved_count = Arc::new(AtomicUsize::new(0));
+        let (should_stop, counter) = (is_stopped.clone(), saved_count.clone());
+        let submit_events = async move {
+            let (signer, mut receipts) = (AccountSigner::for_test_account(0), Vec::new());
+            while !should_stop.load(Relaxed) {
+                let Ok(event) = client.sign_event(&signer, EventKind::Vote, b"").await else {
+                    continue;
+                };
+                let deadline = Instant::now() + crate::support::TIMEOUT;
+                receipts.push(loop {
+                    match client.submit(&event).await {
+                        SubmitOutcome::Saved(saved) => {
+                            break (Instant::now(), saved.build_receipt());
+                        }
+                        outcome => assert!(Instant::now() < deadline, "{outcome:?}"),
+                    }
+                });
+                counter.fetch_add(1, Relaxed);
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            receipts
+        };
+        let run = move || {
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap()
+                .block_on(submit_events)
+        };
+        Self { is_stopped, saved_count, thread: Some(thread::spawn(run)) }
+    }
+
+    /// Returns once an event that is signed after this call has a receipt.
+    pub fn wait_for_receipts(&self) {
+        let expected = self.saved_count.load(Relaxed) + 2;
+        wait_until("the client gets receipts", || self.saved_count.load(Relaxed) >= expected);
+    }
+
+    /// Returns each receipt with the time of its arrival.
+    pub fn stop(mut self) -> Vec<(Instant, Receipt)> {
+        self.is_stopped.store(true, Relaxed);
+        self.thread.take().unwrap().join().unwrap()
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+}

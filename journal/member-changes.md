@@ -1,0 +1,41 @@
+# Members change without a restart, because everything outside one DAG is indexed by member ID
+
+## Problem
+
+The live switch worked only while the members and their keys stayed the same. A change of members also needs a new coin key, links to servers
+that are not members yet, and verifiers that follow the keys. [Membership](../docs/membership.md) has the rules.
+
+## Indexes
+
+| Option | Result |
+|---|---|
+| Restart the network at a switch | Every link repeats its handshake, and a leaving server loses the links over which it serves |
+| Renumber every table at a switch | Messages and jobs in flight carry indexes, so each queue between threads needs a barrier |
+| A process numbers member IDs as it learns them, and never reuses a number (chosen) | The network and the ledger never renumber. The switch translates at the boundary of the consensus machine |
+
+Server sets have 1,024 bits, so a change is void if its present and new members exceed that.
+
+## Changes to the design
+
+| Design | Rule, and why |
+|---|---|
+| Dealings are read from the log | The control state holds them, so a snapshot has them and pruning needs no exception |
+| `approve` names dealers | It also names the digest of their dealings, and `ready` names that of the selection. A resume can drop a faulty dealer's parts, which it can then replace |
+| A joiner downloads over HTTP, as a mirror | It uses peer links, which it needs before `ready` anyway. It sends its records over them to two members |
+| A joiner's empty disk is trusted | Only once a record of its running process is ordered before the switch. Otherwise a second process with the same keys could sign a twin |
+| Transitions are fetched after the log | They are fetched ahead of it and copied into the home. A server with an empty disk otherwise accepts any history from the founders' retired keys |
+| Any valid certificate can be evidence | Only one of the newest known members. Retired keys could otherwise halt every server |
+| Links end with membership | Former members keep them for 30 days. A removed server that was down must learn that it is removed |
+| A rotating server presents its new key after the switch | It picks one of its two keys at random for each connection, because it cannot know which one a lagging peer accepts |
+| Every server takes part in a resume | The members at the end of the stored log do. The others follow the epoch, because they have no DAG to replay |
+
+## Measurements
+
+A development build on loopback, at a load average above 100 on 32 cores, went from 4 to 7 to 4 servers and then to a disjoint set.
+A client with only the genesis file verified every receipt. Its longest wait was 5.7 s while leaving servers held their pending submissions
+until the timeout, and 0.98 s once they answered with 202.
+
+## Open
+
+- Each stored copy of the control state repeats the coin's dealings, which have about 12 MB at 400 members.
+- Bans and exclusions end at a switch.
