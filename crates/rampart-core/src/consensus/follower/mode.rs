@@ -108,11 +108,12 @@ impl FollowerMode {
         }
         if let Some(window) = self.meter.add_sample(now, progress) {
             self.last_window = window;
-            self.shortage_duration = if window.has_shortage {
-                self.shortage_duration + window.duration
-            } else {
-                Duration::ZERO
-            };
+            // A backlog delays certificates too, so a window without one only suspends the count.
+            if !window.has_shortage {
+                self.shortage_duration = Duration::ZERO;
+            } else if window.has_new_certificate {
+                self.shortage_duration += window.duration;
+            }
         }
         let has_timed_out = self.is_active()
             && now >= self.latest_certificate.1 + CERTIFICATE_TIMEOUT.max(stall_timeout);

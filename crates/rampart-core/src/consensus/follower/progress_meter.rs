@@ -44,8 +44,10 @@ impl Progress {
 #[derive(Clone, Copy, Default)]
 pub(super) struct WindowSummary {
     pub duration: Duration,
-    /// Whether a busy server was mostly behind an advancing quorum, and was not catching up.
+    /// Whether a busy server was mostly behind, and was not catching up.
     pub has_shortage: bool,
+    /// Whether a new certificate has shown that a quorum advances.
+    pub has_new_certificate: bool,
     pub is_busy: bool,
     /// Whether execution has reached the certificate that was known at the window's start.
     pub is_keeping_up: bool,
@@ -87,13 +89,13 @@ impl ProgressMeter {
         let commit_count = progress.certified_index.0 - initial.certified_index.0;
         let is_catching_up = self.min_lag >= MIN_LAG && lag + commit_count / 4 < initial.get_lag();
         let is_busy = consensus.max(ledger) > duration.mul_f64(SHORTAGE_BUSY_SHARE);
-        let has_shortage =
-            self.behind_duration > duration / 2 && is_busy && commit_count > 0 && !is_catching_up;
+        let has_shortage = self.behind_duration > duration / 2 && is_busy && !is_catching_up;
         (self.started_at, self.behind_duration, self.min_lag) = (now, Duration::ZERO, lag);
         Some(WindowSummary {
             duration,
             is_busy,
             has_shortage,
+            has_new_certificate: commit_count > 0,
             is_keeping_up: progress.executed_index >= initial.certified_index,
             ledger_busy_share: ledger.div_duration_f64(duration),
         })
