@@ -29,3 +29,13 @@ The liars started in round 130, which was 17 to 20 s into the load instead of th
 - K25 and `batch-for-quorum,delay-acks` pass with two servers a host. These runs do not separate the density from the changes since 0.2.0.
 - Without liars, the p99 to the receipt was 1.70 s. The p99 to the last server was 2.8 to 3.0 s in the first three seconds, and 1.8 to 2.1 s from the sixth on, when one slow server had become a follower.
   A server took 0.52 core, and at most 590 MiB.
+
+## Second question
+
+Since that run, rounds have three intervals, vertices are compact, segments are sealed, and the rules for twins and acknowledgements have changed. Their figures for 400 servers are modelled,
+and one machine cannot run 400 servers at peak or under attack. The same 200 hosts answer:
+
+1. Do the two misses remain, over a whole run of the attack? Do liars that sign one twin and hide one parent in each round stay under 5 s?
+2. What does an interface send when idle and at 5,000 events/s (T17, T18), and does the worst attack stay under 5 s when it starts in light rounds?
+3. Does T1 hold while a segment is sealed?
+4. With five servers on a host: do followers remove the lag of the last of 1,000 servers (T5)?
