@@ -72,6 +72,13 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         Record::Request { member_id, action: RequestAction::Leave },
         Record::Propose(vec![Action::SetParameter { name, value }, Action::SetProtocolVersion(9)]),
         Record::Propose(vec![Action::Remove(member_id)]),
+        Record::Propose(vec![Action::Remove(member_id), Action::IgnoreChurnLimit]),
+        Record::Deal { change_id: Digest::default(), part_index: 0, bytes: vec![0; 96] },
+        Record::Approve {
+            dealers: Box::new(VERIFIER.get_federation().members),
+            dealings_digest: Digest::default(),
+        },
+        Record::Holding { assignment_digest: Digest::default() },
     ];
     let steps: Vec<Step> = records.iter().map(|record| (encode(record), 0b11, true)).collect();
     vec![prefix_selector(0, encode(&steps)), prefix_selector(1, encode(&apply_steps(steps)))]

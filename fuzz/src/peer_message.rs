@@ -1,8 +1,8 @@
 //! One message of a peer, with the validity rules of a vertex and the decoder of a log chunk.
 
 use crate::{decode_and_reencode, peer_session::record_messages, vectors::VERIFIER};
-use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message};
-use rampart_types::{Entry, encode};
+use rampart_core::protocol::{CoinStep, ConsensusMessage, LedgerMessage, Message};
+use rampart_types::{BlsSignature, Digest, Entry, ServerIndex, encode};
 
 pub fn check_input(input: &[u8]) -> bool {
     let Some(message) = decode_and_reencode::<Message>(input) else { return false };
@@ -33,5 +33,11 @@ pub fn check_input(input: &[u8]) -> bool {
 }
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
-    record_messages().iter().map(encode).collect()
+    let keys = vec![(ServerIndex(0), BlsSignature::default())];
+    let steps =
+        [CoinStep::ShareStored, CoinStep::Complaints(keys.clone()), CoinStep::Disclosures(keys)];
+    let coin_messages = steps.map(|step| {
+        Message::Ledger(LedgerMessage::Coin { dealings_digest: Digest::default(), step })
+    });
+    record_messages().iter().chain(&coin_messages).map(encode).collect()
 }

@@ -1,11 +1,13 @@
 //! Changes of members and keys under load and faults (M4 to M10).
 
 use crate::support::*;
-use rampart_core::protocol::{CoinStep, ConsensusMessage, LedgerMessage, Message};
+use rampart_core::protocol::{CoinStep, ConsensusMessage, Envelope, LedgerMessage, Message};
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, MemberChanges, Scenario, Simulation, run_scenario,
 };
-use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use rampart_types::{
+    CommitCertificate, Committee, Digest, Round, ServerIndex, ServerSet, Statement,
+};
 use rayon::prelude::*;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -166,7 +168,6 @@ fn members_recover_invalid_shares_while_the_log_waits_for_them() -> TestResult {
 
 #[test]
 fn a_false_complaint_discloses_no_key() -> TestResult {
-    use rampart_core::protocol::Envelope;
     let mut simulation = start_simulation(create_member_scenario(4, 5))?;
     change_members(&mut simulation, build_set(0..5))?;
     let dealings =
@@ -261,5 +262,71 @@ fn the_log_survives_if_removed_servers_delete_their_data_and_all_others_lose_pow
     build_set(4..8).iter().for_each(|it| simulation.crash_server(it, CrashKind::PowerLoss));
     // It reads the whole log of each member.
     simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn certificates_of_a_retired_quorum_halt_no_member_and_stop_no_commit() -> TestResult {
+    let mut simulation = start_simulation(create_member_scenario(4, 8))?;
+    let (founders, members) = (build_set(0..4), build_set(4..8));
+    let committee_digest =
+        simulation.get_context(ServerIndex(0)).federation.compute_committee_digest();
+    change_members(&mut simulation, members)?;
+    wait_for_dag(&mut simulation, members, 1)?;
+    // Under the current keys, the first would be a conflict, and the second would be pending forever.
+    for offset in [0, 1_000_000] {
+        let mut checkpoint = get_view(&simulation, 4).served.unwrap();
+        (checkpoint.committee_digest, checkpoint.log_root) = (committee_digest, Digest::default());
+        checkpoint.commit_index = checkpoint.commit_index + offset;
+        checkpoint.log_size = checkpoint.log_size + offset;
+        let statement = Statement::Checkpoint(checkpoint);
+        let sign = |it| (it, simulation.get_context(it).signer.sign_statement(&statement));
+        let shares: Vec<_> = founders.iter().take(3).map(sign).collect();
+        let quorum =
+            simulation.get_context(ServerIndex(0)).verifier.aggregate_shares(&statement, &shares);
+        let certificate = Box::new(CommitCertificate { checkpoint, quorum: quorum.unwrap() });
+        let messages = vec![
+            Message::Ledger(LedgerMessage::Evidence(certificate.clone())),
+            Message::Ledger(LedgerMessage::LogRoot(certificate.clone())),
+            Message::Consensus(ConsensusMessage::Certificate(certificate)),
+        ];
+        for sender in founders.iter() {
+            simulation.send_envelope(sender, Envelope::new(members, messages.clone()))?;
+        }
+        simulation.run_for(Duration::from_secs(3))?;
+        save_event(&mut simulation, 4)?;
+    }
+    assert!((4..8).all(|it| get_view(&simulation, it).ledger.unreached_checkpoint.is_none()));
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn a_joiner_with_an_empty_disk_or_a_copy_from_before_the_switch_signs_no_twin() -> TestResult {
+    for is_wiped in [true, false] {
+        let mut simulation = start_simulation(create_member_scenario(4, 5))?;
+        let joiner = ServerIndex(4);
+        simulation.change_members(build_set(1..5));
+        wait_for_selection(&mut simulation)?;
+        simulation.back_up_disk(joiner);
+        wait_for_dag(&mut simulation, build_set(1..5), 1)?;
+        // The new DAG stays near its first rounds, in which the joiner has signed.
+        let is_vertex =
+            |it: &Message| matches!(it.get_consensus_message(), Some(ConsensusMessage::Vertex(_)));
+        let rule = LinkRule::new(build_set(1..4), build_set(1..4), LinkEffect::Hold);
+        let rule = simulation.add_rule(rule.with_selector(is_vertex));
+        match is_wiped {
+            true => simulation.wipe_disk(joiner),
+            false => simulation.restore_backup(joiner),
+        }
+        simulation.start_server(joiner)?;
+        simulation.run_until("the joiner recovers in the new DAG", |simulation| {
+            let status = &get_view(simulation, 4).consensus;
+            status.configuration_number.0 == 1 && status.signing_floor > Round(8)
+        })?;
+        simulation.remove_rule(rule);
+        simulation.converge()?;
+        assert!(simulation.get_checker().get_double_signers().is_empty());
+    }
     Ok(())
 }
