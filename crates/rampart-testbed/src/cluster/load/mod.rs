@@ -134,15 +134,22 @@ impl Load {
         let LoadPlan { cluster, observed_servers, usable_servers, options, detail, .. } = &plan;
         let mut session = Session::new(cluster, usable_servers, options.clone())?;
         let (server, start_position) = session.find_reachable_server(observed_servers).await?;
+        // A server of 0.3.0 serves no chain.
+        _ = session.download_chain(server).await;
         let accounts = match &plan.workload {
             Workload::Synthetic { .. } => Accounts::find_or_register(&session, server).await?,
             Workload::Trace(_) => Accounts::find_test_accounts(&session, server).await?,
         };
         let federation = session.get_federation().clone();
+
         let header = Header {
             federation_id: federation.id,
-            server_count: federation.committee.get_size(),
-            day_min_duration_ms: federation.get_parameters().day_min_duration_ms,
+            server_count: cluster.servers.len(),
+            // The day of a change keeps its earlier duration.
+            day_min_duration_ms: federation
+                .get_parameters()
+                .day_min_duration_ms
+                .min(session.get_parameters().day_min_duration_ms),
             seed: plan.seed,
             start_unix_ms: plan.start_unix_ms.unwrap_or(Clock::get_unix_ms() + START_DELAY_MS),
             duration_ms: plan.duration.as_millis() as u64,

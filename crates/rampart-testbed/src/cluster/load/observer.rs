@@ -89,6 +89,7 @@ async fn follow_stream(
             recorder.add_record(Record::Served { server, time_ms: *last_heard_ms, position });
         }
         if let Some(certificate) = certificate {
+            session.resolve_signers(server, &certificate.checkpoint).await;
             match session.certificates.verify_within_budget(&certificate) {
                 Ok(()) => recorder.add_root(
                     RootSource::Checkpoint,

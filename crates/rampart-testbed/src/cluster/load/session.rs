@@ -9,7 +9,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use rampart::cluster::Cluster;
 use rampart_client::{HttpVersion, ServerClient, TransportConfig};
-use rampart_types::{Federation, Nonce, Position, ServerIndex};
+use rampart_types::{Checkpoint, Federation, Nonce, Parameters, Position, ServerIndex};
 use std::{sync::Arc, time::Duration};
 
 /// A server that is silent for this long is unreachable. Streams have a heartbeat each second.
@@ -31,6 +31,7 @@ pub struct Session {
     pub(super) refusal_times_us: Mutex<Histogram<u64>>,
     /// Reads have connections of their own, so that they never queue behind submissions.
     read_clients: Vec<ServerClient>,
+    parameters: Mutex<Arc<Parameters>>,
 }
 
 impl Session {
@@ -69,15 +70,14 @@ impl Session {
                 urls.map(|url| ServerClient::with_config(&url.0, &config).ok().context(message));
             PublicClients::new(server, clients.collect::<Result<_, _>>()?).map(Arc::new)
         };
+        let federation = Arc::new(cluster.load_federation()?);
         Ok(Self {
+            parameters: Mutex::new(Arc::new(federation.get_parameters().clone())),
             public_clients: (!options.public_url.is_empty())
                 .then(build_public_clients)
                 .transpose()?,
             recorder: Arc::default(),
-            certificates: CertificateChecker::new(
-                Arc::new(cluster.load_federation()?),
-                options.is_opaque,
-            )?,
+            certificates: CertificateChecker::new(federation, options.is_opaque)?,
             options,
             router: Router::new(build_clients(Duration::from_secs(2))?, usable_servers)?,
             nonce_prefix: rand::random(),
@@ -100,9 +100,38 @@ impl Session {
         self.certificates.verifier.get_federation()
     }
 
+    /// Returns the parameters of the newest known configuration.
+    pub(super) fn get_parameters(&self) -> Arc<Parameters> {
+        self.parameters.lock().clone()
+    }
+
+    /// Downloads the chain from `server` if the signers of `checkpoint` are unknown. After a failure,
+    /// the verification of that checkpoint fails.
+    pub(super) async fn resolve_signers(&self, server: ServerIndex, checkpoint: &Checkpoint) {
+        if self.certificates.verifier.get_chain().check_committee(checkpoint).is_err() {
+            _ = self.download_chain(server).await;
+        }
+    }
+
+    /// Verifies and adds the transitions of `server` that this generator lacks.
+    pub(super) async fn download_chain(&self, server: ServerIndex) -> Result<()> {
+        let verifier = &self.certificates.verifier;
+        loop {
+            let number = verifier.get_chain().get_latest_configuration().number;
+            let reply = self.get_client(server).get_configurations(number).await?.body;
+            verifier.extend_chain(reply.configurations)?;
+            let chain = verifier.get_chain();
+            let configuration = chain.get_latest_configuration();
+            *self.parameters.lock() = Arc::new(Parameters::from_map(&configuration.parameters)?);
+            if configuration.number == number {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns an expiry position that is valid on servers behind and ahead of `position`.
     pub(super) fn compute_expiry_position(&self, position: Position) -> Position {
-        position + self.get_federation().get_parameters().replay_window.div_ceil(2)
+        position + self.get_parameters().replay_window.div_ceil(2)
     }
 
     pub(super) fn build_nonce(&self, sequence: u32) -> Nonce {

@@ -136,9 +136,9 @@ impl Submission<'_> {
             self.session.get_public_clients(server).map(|clients| clients.draw_client());
         let client = public_client.unwrap_or(self.session.router.get_client(server));
         let reply = client.submit(&self.events[0].event, wait).await?;
-        if let EventStatus::Saved(receipt) = reply.body
-            && let Err(error) = self.handle_receipt(server, &receipt)
-        {
+        let EventStatus::Saved(receipt) = reply.body else { return Ok(()) };
+        self.session.resolve_signers(server, &receipt.certificate.checkpoint).await;
+        if let Err(error) = self.handle_receipt(server, &receipt) {
             self.session.recorder.add_invalid_answer(server, format!("invalid receipt: {error}"));
         }
         Ok(())
@@ -157,6 +157,7 @@ impl Submission<'_> {
         while let Some(frame) = reply.read_frame().await? {
             match frame.outcomes {
                 BulkOutcomes::Saved(group) => {
+                    self.session.resolve_signers(server, &group.certificate.checkpoint).await;
                     if let Err(error) = self.handle_group(server, *group, &events, indexes) {
                         self.session
                             .recorder
@@ -210,8 +211,7 @@ impl Submission<'_> {
         checkpoint: &Checkpoint,
         entries: impl IntoIterator<Item = (usize, &'e Entry)>,
     ) {
-        let (recorder, parameters) =
-            (&self.session.recorder, self.session.get_federation().get_parameters());
+        let (recorder, parameters) = (&self.session.recorder, &*self.session.get_parameters());
         let (mut progress, mut saved_events) = (self.progress.lock(), Vec::new());
         for (index, entry) in entries {
             let SignedEvent { sequence, send_time_ms, registration, ref event } =
@@ -252,8 +252,7 @@ impl Submission<'_> {
         // A server that is behind can find the expiry position too far ahead.
         let is_unavailable = code.get_http_status() == 503 || code == ErrorCode::ExpiryTooFar;
         let is_too_large = |index: &usize| {
-            let (event, parameters) =
-                (&self.events[*index].event, self.session.get_federation().get_parameters());
+            let (event, parameters) = (&self.events[*index].event, &*self.session.get_parameters());
             event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
         };
         let is_justified = code == ErrorCode::Expired
