@@ -381,10 +381,11 @@ components:
         code: { $ref: "#/components/schemas/ErrorCode" }
         message: { type: string }
         id: { $ref: "#/components/schemas/Hex32" }
+        first_indexed_position: { $ref: "#/components/schemas/Count" }
     ErrorCode:
       enum: [invalid_request, invalid_event, invalid_signature, expiry_too_far, too_large, expired,
         overloaded, unavailable, not_found, method_not_allowed, request_timeout, storage_error,
-        body_withheld, unauthorized]
+        history_pruned, body_withheld, unauthorized]
     Event:
       type: object
       additionalProperties: false
@@ -698,6 +699,15 @@ components:
             sealed_segment_count: { $ref: "#/components/schemas/Count" }
             sealed_position: { $ref: "#/components/schemas/Count" }
             encoded_position: { $ref: "#/components/schemas/Count" }
+            first_indexed_position: { $ref: "#/components/schemas/Count" }
+            missing_table_position: { $ref: "#/components/schemas/Count" }
+            snapshot:
+              type: [object, "null"]
+              description: The snapshot that is being downloaded.
+              properties:
+                position: { $ref: "#/components/schemas/Count" }
+                chunk_count: { $ref: "#/components/schemas/Count" }
+                stored_chunk_count: { $ref: "#/components/schemas/Count" }
         limits: { $ref: "#/components/schemas/Limits" }
     DiagnosticsReply:
       type: object

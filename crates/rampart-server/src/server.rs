@@ -383,6 +383,7 @@ fn build_ledger_config(config: &Config, consensus: &ConsensusConfig) -> LedgerCo
     LedgerConfig {
         request_timeout: defaults.request_timeout.max(consensus.round_interval * 4),
         chunk_bytes: LedgerConfig::compute_chunk_bytes(consensus.upload_bytes_per_second),
+        history_bytes_per_second: consensus.upload_bytes_per_second / 10,
         // A queued job for each running one keeps all cores busy.
         max_verification_job_count: config.get_worker_thread_count() * 2,
         ..defaults

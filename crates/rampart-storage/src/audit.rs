@@ -1,5 +1,7 @@
 //! Checks a whole stored log against the genesis file alone, on all cores.
 
+mod base;
+
 use crate::{AccountFile, LogReader};
 use bytes::Bytes;
 use rampart_core::ledger::control::{ActivatedChange, ControlState};
@@ -53,6 +55,10 @@ pub enum AuditError {
     InvalidTransition(Position),
     #[error("{0}; a start of the server replaces it")]
     DoubtfulEnd(String),
+    #[error("the log starts at position {0}, and no intact snapshot precedes its entries")]
+    MissingSnapshot(Position),
+    #[error("the log has no seal of the snapshot at position {0}, at which the audit has started")]
+    UnsealedSnapshot(Position),
     #[error("stored proof of day {0} is corrupt")]
     CorruptDayProof(Day),
     #[error("certificate of day {0} is invalid: {1}")]
@@ -66,6 +72,8 @@ pub enum AuditError {
 /// What a successful audit has checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct AuditReport {
+    /// The first checked position. Above 1, the audit trusts a sealed snapshot for all before it.
+    pub first_position: Position,
     pub entry_count: u64,
     pub certificate_count: u64,
     pub day_count: u64,
@@ -117,6 +125,8 @@ struct Replay<I: Iterator> {
     day_ends: Vec<(DayEnd, Arc<Configuration>)>,
     dropped_body_count: u64,
     withheld_body_count: u64,
+    /// The manifest digest of the snapshot at which the replay has started, until its seal is replayed.
+    unsealed_digest: Option<Digest>,
 }
 
 impl Audit<'_> {
@@ -135,8 +145,12 @@ impl Audit<'_> {
             day_ends: Vec::new(),
             dropped_body_count: 0,
             withheld_body_count: 0,
+            unsealed_digest: None,
         };
-        let mut next_position = Position(1);
+        self.restore_base(&mut replay)?;
+        let (first_position, first_day_count) =
+            (replay.executor.get_log_size() + 1, replay.day_ends.len());
+        let mut next_position = first_position;
         let mut batch = Vec::new();
         loop {
             // The replay is sequential, so the states of the previous batch are verified beside it.
@@ -163,6 +177,9 @@ impl Audit<'_> {
         if replay.last_state.1 != replay.executor.get_log_size() {
             return Err(AuditError::UncertifiedEntries(replay.last_state.1));
         }
+        if replay.unsealed_digest.is_some() {
+            return Err(AuditError::UnsealedSnapshot(first_position - 1));
+        }
         if let Some(cause) = &self.log.doubt_cause {
             return Err(AuditError::DoubtfulEnd(cause.to_string()));
         }
@@ -171,9 +188,14 @@ impl Audit<'_> {
             .try_for_each(|(it, signers)| self.verify_transition(it, signers))?;
         Ok(AuditReport {
             certificate_count: replay.state_count,
-            entry_count: replay.frontier.get_size(),
-            day_count: replay.day_ends.len() as u64,
-            recomputed_day_count: self.verify_days(&replay.day_ends, control_state)?,
+            first_position,
+            entry_count: replay.frontier.get_size() + 1 - first_position.0,
+            day_count: (replay.day_ends.len() - first_day_count) as u64,
+            recomputed_day_count: self.verify_days(
+                &replay.day_ends,
+                first_day_count,
+                control_state,
+            )?,
             discarded_bytes: self.log.count_invalid_bytes()?,
             dropped_body_count: replay.dropped_body_count,
             withheld_body_count: replay.withheld_body_count,
@@ -229,6 +251,7 @@ impl Audit<'_> {
                 }
                 let author_age = entry.get_event().and_then(|_| author_ages.next()?);
                 replay.execute_entry(entry, author_age, self.accounts)?;
+                replay.observe_seal();
                 replay.leaf_hashes.push(leaf_hash);
                 self.match_all_states(replay)?;
             }
@@ -279,11 +302,15 @@ impl Audit<'_> {
         if !self.log.has_day_record_file(key)? {
             return Ok(());
         }
-        let root = self.log.read_subtree_hashes(std::slice::from_ref(&(0..position.0)))?[0];
+        let root = match self.log.read_subtree_hashes(std::slice::from_ref(&(0..position.0))) {
+            Err(StoreError::Pruned(_)) => None,
+            result => Some(result?[0]),
+        };
         let is_valid = |transition: Transition| {
             let (certificate, next_digest) =
                 (&transition.certificate, activated.change.compute_digest(&signers.digest));
-            activated.matches_transition(&transition, &root)
+            activated
+                .matches_transition(&transition, &root.unwrap_or(certificate.checkpoint.log_root))
                 && certificate.checkpoint.resume_digest
                     == transition.digests.compute_transition_digest(&next_digest)
                 && signers
@@ -301,19 +328,22 @@ impl Audit<'_> {
     fn verify_days(
         &self,
         day_ends: &[(DayEnd, Arc<Configuration>)],
+        skipped_count: usize,
         control_state: &ControlState,
     ) -> Result<u64, AuditError> {
-        let results = day_ends.par_iter().enumerate().map(|(index, (day_end, signers))| {
-            let seed = match index.checked_sub(1) {
-                Some(previous) => {
-                    day_proof::compute_next_seed(&self.federation.id, &day_ends[previous].0)
-                }
-                None => day_proof::compute_first_seed(&self.federation.id),
-            };
-            let parameters = control_state
-                .find_day_parameters(self.federation.get_parameters(), day_end.certificate.day);
-            self.verify_day((day_end, signers), seed, parameters.iterations).map(u64::from)
-        });
+        let results = day_ends.par_iter().enumerate().skip(skipped_count).map(
+            |(index, (day_end, signers))| {
+                let seed = match index.checked_sub(1) {
+                    Some(previous) => {
+                        day_proof::compute_next_seed(&self.federation.id, &day_ends[previous].0)
+                    }
+                    None => day_proof::compute_first_seed(&self.federation.id),
+                };
+                let parameters = control_state
+                    .find_day_parameters(self.federation.get_parameters(), day_end.certificate.day);
+                self.verify_day((day_end, signers), seed, parameters.iterations).map(u64::from)
+            },
+        );
         results.collect::<Vec<_>>().into_iter().sum()
     }
 

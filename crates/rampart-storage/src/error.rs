@@ -7,7 +7,7 @@ use std::{io, ops::RangeInclusive};
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LogError {
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("index of positions {} to {} is damaged and is being rebuilt", .0.start(), .0.end())]
@@ -17,6 +17,13 @@ pub(crate) enum LogError {
 }
 
 pub(crate) type LogResult<T> = Result<T, LogError>;
+
+/// A read before the first stored position passes through functions that return I/O errors.
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Store)
+    }
+}
 
 impl From<LogError> for StoreError {
     fn from(error: LogError) -> Self {

@@ -2,11 +2,16 @@
 
 use crate::LogReader;
 use bytes::Bytes;
+use rampart_core::ledger::sealing::HistoryStores;
 use rampart_core::ledger::{DayRecordKey, EntryRun, ServedLog, StoreError};
 use rampart_types::{CertifiedState, Digest, Position};
 use std::ops::RangeInclusive;
 
 impl ServedLog for LogReader {
+    fn get_history_stores(&self) -> Option<HistoryStores> {
+        Some(self.build_history_stores())
+    }
+
     fn get_head(&self) -> Option<CertifiedState> {
         LogReader::get_head(self).as_deref().cloned()
     }
@@ -25,8 +30,9 @@ impl ServedLog for LogReader {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<Vec<EntryRun>, StoreError> {
-        let first_position = Position(1).max(*positions.start());
-        let (bytes, entry_count) = LogReader::read_encoded_entries(self, positions, max_bytes)?;
+        let first_position = self.get_first_position().max(*positions.start());
+        let (bytes, entry_count) =
+            LogReader::read_encoded_entries(self, first_position..=*positions.end(), max_bytes)?;
         let run = EntryRun { first_position, entry_count, bytes: bytes.into() };
         Ok(Vec::from_iter((entry_count > 0).then_some(run)))
     }

@@ -42,6 +42,16 @@ pub enum ControlSummary {
 }
 
 impl ControlSummary {
+    /// Returns the digest of the newest sealed segment's seal, if one is sealed.
+    pub fn get_seal_digest(&self) -> Option<Digest> {
+        match self {
+            Self::Dormant => None,
+            Self::Active { digests, .. } | Self::Final { digests, .. } => {
+                Some(digests.sealed_segment).filter(|it| *it != Digest::default())
+            }
+        }
+    }
+
     /// Returns whether the next commit belongs to a configuration other than 0.
     pub fn follows_change(&self) -> bool {
         match self {

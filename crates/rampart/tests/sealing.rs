@@ -2,11 +2,13 @@
 
 mod support;
 
-use rampart_client::{FederationClient, SubmitOutcome};
+use rampart_client::{ClientError, FederationClient, ServerClient, SubmitOutcome};
+use rampart_server::Home;
+use rampart_types::api::ErrorCode;
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{Event, EventKind};
-use std::ops::Range;
-use support::{TestCluster, command::run_rampart, probe::Probe, wait_until};
+use rampart_types::{Event, EventKind, Position};
+use std::{ops::Range, time::Duration};
+use support::{TestCluster, command::run_rampart, mirror::TestMirror, probe::Probe, wait_until};
 
 const REPLAY_WINDOW: u64 = 2000;
 
@@ -60,4 +62,80 @@ fn servers_seal_segments_across_a_restart_of_all() {
     assert_eq!(read_file(0, "table-5-0"), read_file(1, "table-5-0"));
     assert_ne!(read_file(0, "shard-5-0"), read_file(1, "shard-5-0"));
     run_rampart(cluster.get_directory(), "audit --home server-0").expect_success();
+}
+
+fn get_error_code<T: std::fmt::Debug>(result: Result<T, ClientError>) -> Option<ErrorCode> {
+    result.unwrap_err().get_code()
+}
+
+#[test]
+fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
+    let mut cluster = start_cluster();
+    let events = register_accounts(&cluster, 0..6000);
+    wait_for_seals(&Probe::new(&cluster, 0), 18);
+    cluster.wipe(3);
+    // The first reply of the backfill uses up a long time of this rate.
+    let home = Home::new(cluster.get_home(3));
+    let mut config = home.read_config().unwrap();
+    let upload_bytes_per_second =
+        std::mem::replace(&mut config.upload_bytes_per_second, Some(100_000));
+    home.write_config(&config).unwrap();
+    cluster.start_server(3);
+    cluster.wait_until_current(&[3]);
+    let probe = Probe::new(&cluster, 3);
+    assert!(probe.fetch_status().body.history.first_indexed_position > Position(3000));
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (server, event) = (ServerClient::new(&cluster.get_url(3)).unwrap(), &events[0]);
+    let submit_event = |event| runtime.block_on(server.submit(event, Duration::from_secs(30)));
+    let codes = [
+        get_error_code(submit_event(event)),
+        get_error_code(runtime.block_on(server.get_entries(Position(1), 10))),
+        get_error_code(
+            runtime.block_on(server.get_absence_statement(Position(1), &[event.get_id()])),
+        ),
+    ];
+    assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 3]);
+    assert_eq!(probe.fetch_http_status(&format!("/v1/events/{}", event.get_id())), 404);
+    assert!(
+        runtime.block_on(server.get_account(&event.get_header().account)).unwrap().body.is_some()
+    );
+    let directory = cluster.get_directory();
+    run_rampart(directory, "keygen --output key.json --test-account 1").expect_success();
+    let arguments =
+        format!("submit --json --server {} --key key.json --kind vote", cluster.get_url(3));
+    assert_eq!(run_rampart(directory, &arguments).expect_json(0)["entry"]["verdict"], "accepted");
+    let report = run_rampart(directory, "audit --json --home server-3").expect_json(0);
+    assert!(report["first_position"].as_u64() > Some(3000));
+
+    config.upload_bytes_per_second = upload_bytes_per_second;
+    home.write_config(&config).unwrap();
+    cluster.restart(3);
+    wait_until("all history is fetched", || {
+        probe.fetch_status().body.history.first_indexed_position == Position(1)
+    });
+    let server = ServerClient::new(&cluster.get_url(3)).unwrap();
+    runtime.block_on(server.submit(event, Duration::from_secs(30))).unwrap();
+    assert!(home.get_data_directory().join("shard-0-0").exists());
+    let report =
+        run_rampart(cluster.get_directory(), "audit --json --home server-3").expect_json(0);
+    assert_eq!(report["first_position"], 1);
+}
+
+#[test]
+fn a_mirror_joins_from_a_snapshot() {
+    let cluster = start_cluster();
+    register_accounts(&cluster, 0..6000);
+    wait_for_seals(&Probe::new(&cluster, 0), 18);
+    let mirror = TestMirror::start(&cluster, &cluster.get_urls());
+    mirror.wait_for_state("current");
+    mirror.wait_for_status("fetches all history", |status| {
+        status["history"]["first_indexed_position"] == 1
+    });
+    let data_directory = cluster.get_directory().join(&mirror.home).join("data");
+    assert_eq!(
+        ["snapshot-0", "shard-0-0", "table-0-0"].map(|it| data_directory.join(it).exists()),
+        [false, false, true]
+    );
+    run_rampart(cluster.get_directory(), &format!("audit --home {}", mirror.home)).expect_success();
 }

@@ -68,6 +68,11 @@ impl EpochStart {
             if let Some(range) = log.store.get_corrupt_ranges().pop() {
                 return Err(StoreError::Corrupt(range));
             }
+            if log.has_lacked_snapshot() {
+                return Err(StoreError::Io(
+                    "no intact snapshot precedes the stored entries".into(),
+                ));
+            }
             log.execute_commits(&mut Effects::default())?;
         }
         let last_commit = log.executed_commits.back().expect("a commit is executed");

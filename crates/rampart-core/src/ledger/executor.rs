@@ -2,6 +2,7 @@
 
 use super::control::{ControlState, LogTime};
 use super::replay_set::{ReplayKey, ReplaySet};
+use super::snapshot::Registration;
 use super::{Application, RegistrationLookup, StoreError};
 use foldhash::quality::FixedState;
 use rampart_types::{
@@ -175,6 +176,11 @@ impl Executor {
     /// Like [`Self::record_certified`], for the stored keys of entries.
     pub(super) fn record_keys(&mut self, keys: Vec<ReplayKey>) {
         keys.into_iter().for_each(|key| _ = self.replay_set.insert_key(key));
+    }
+
+    /// Adds a registration of a snapshot that the caller's lookup never sees.
+    pub(super) fn record_registration(&mut self, registration: Registration) {
+        self.new_registrations.insert(registration.account, registration.day);
     }
 
     /// Drops the registrations up to `stored_size`, which the caller's lookup sees from now on.

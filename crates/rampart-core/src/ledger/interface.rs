@@ -29,6 +29,8 @@ pub struct LedgerConfig {
     pub known_transitions: Vec<Transition>,
     /// The servers that get the peer indexes after the founders', in order.
     pub reserved_peers: Vec<MemberId>,
+    /// The rate at which the segments before the stored log are fetched.
+    pub history_bytes_per_second: u64,
     /// For a mirror, the number of upstream servers, which are its peers in place of the members.
     pub upstream_count: Option<usize>,
 }
@@ -52,6 +54,7 @@ impl Default for LedgerConfig {
             keyring: None,
             known_transitions: Vec::new(),
             reserved_peers: Vec::new(),
+            history_bytes_per_second: 2_500_000,
             upstream_count: None,
         }
     }
@@ -156,6 +159,7 @@ pub struct LedgerStatus {
     /// The first damaged range that a request to all reachable peers has not repaired.
     pub unrepaired_range: Option<UnrepairedRange>,
     pub sealing: super::sealing::SealingStatus,
+    pub joining: super::JoiningStatus,
     pub counters: LedgerCounters,
 }
 

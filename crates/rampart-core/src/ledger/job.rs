@@ -1,6 +1,7 @@
 //! Work that the driver runs outside the ledger's thread.
 
 use super::day::{SegmentsJob, SegmentsResult};
+use super::joining::{JoiningJob, JoiningResult};
 use super::membership::{CoinJob, CoinResult, Participant};
 use super::sealing::{SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
@@ -41,6 +42,7 @@ pub(super) enum Work {
     Sync(PendingSync),
     DayRecords(Vec<PendingSync>),
     Sealing(SealingJob),
+    Joining(JoiningJob),
 }
 
 #[derive(Debug)]
@@ -53,6 +55,7 @@ pub(super) enum WorkResult {
     Sync(Result<(), StoreError>),
     DayRecords(Result<(), StoreError>),
     Sealing(SealingResult),
+    Joining(JoiningResult),
 }
 
 /// Work for a worker thread.
@@ -80,6 +83,7 @@ impl LedgerJob {
             Work::Sync(_) => JobKind::Sync,
             Work::DayRecords(_) => JobKind::DayRecords,
             Work::Sealing(ref job) => job.kind,
+            Work::Joining(_) => JobKind::History,
         }
     }
 
@@ -120,15 +124,9 @@ impl LedgerJob {
                 WorkResult::Recomputation(prover)
             }
             Work::Segments(job) => WorkResult::Segments(job.run()),
-            Work::Chunk(job) => {
-                let verifier: Arc<dyn Verifier> = Arc::new(rampart_types::ChainVerifier {
-                    chain: job.chain.clone(),
-                    inner: context.verifier.clone(),
-                    accepts_retired_keys: true,
-                });
-                WorkResult::Chunk(job.run(&Context { verifier, ..context.clone() }))
-            }
+            Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
             Work::Coin(job, participant) => WorkResult::Coin(job.run(&participant)),
+            Work::Joining(job) => WorkResult::Joining(job.run(context)),
             Work::Sealing(job) => WorkResult::Sealing(job.run()),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
             Work::DayRecords(steps) => WorkResult::DayRecords(

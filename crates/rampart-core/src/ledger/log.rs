@@ -1,11 +1,14 @@
 //! The log: stored certified blocks, followed by executed commits that wait for a certificate.
 
+mod base;
+
 use super::chain::store_final_state;
 use super::control::{ControlState, ControlTracker};
 use super::effects::Effects;
 use super::executor::PREFETCHED_EVENT_COUNT;
 use super::job::Work;
 use super::replay_keys::{CompleteSpan, SpanCollector, Spans};
+use super::snapshot::LogBase;
 use super::{
     Application, CertifiedBlock, EventOutcome, Executor, HaltReason, LedgerOutput, LedgerStore,
     ServedBlock, StoreError,
@@ -84,6 +87,9 @@ pub(super) struct Log {
     pub download_end: Position,
     /// Whether the last poll has left detached blocks for the next one.
     pub is_reattaching: bool,
+    /// The snapshot that the next downloaded block follows.
+    pending_base: Option<Box<LogBase>>,
+    base_retry_at: Timestamp,
 }
 
 impl Log {
@@ -118,6 +124,8 @@ impl Log {
             unread_range: PositionRange { first: Position(1), last: head.log_size },
             download_end: Position(0),
             is_reattaching: false,
+            pending_base: None,
+            base_retry_at: Timestamp::ZERO,
         })
     }
 
@@ -215,13 +223,13 @@ impl Log {
 
     /// Reads one chunk of the last replay window into the replay set.
     pub fn rebuild_replay_set(&mut self, effects: &mut Effects) -> Result<(), StoreError> {
-        let federation = &self.context.federation;
+        let federation = self.context.federation.clone();
         let first_live_position =
             self.head.log_size + 1 - federation.get_parameters().replay_window;
         self.unread_range.first = self.unread_range.first.max(first_live_position);
         let is_deferred =
             self.queued_commits.is_empty() && self.expires_during_download(self.unread_range.last);
-        if !self.is_rebuilding_replay_set() || is_deferred {
+        if !self.is_rebuilding_replay_set() || is_deferred || !self.load_replay_keys(effects)? {
             return Ok(());
         }
         let PositionRange { first, last } = self.unread_range;
@@ -376,7 +384,10 @@ impl Log {
         if commit_index > self.head.commit_index && log_size < self.head.log_size {
             return Err(self.build_fork_halt(certificate));
         }
-        if commit_index <= self.head.commit_index || commit_index > self.get_executed_index() {
+        if commit_index <= self.head.commit_index
+            || commit_index > self.get_executed_index()
+            || self.pending_base.is_some()
+        {
             return Ok(());
         }
         let commit_count = (commit_index.0 - self.head.commit_index.0) as usize;
@@ -420,7 +431,7 @@ impl Log {
 
     /// Drops the commits without a certificate. No commit may be enqueued afterwards.
     pub fn stop_execution(&mut self) {
-        self.is_executing = false;
+        (self.is_executing, self.pending_base) = (false, None);
         self.queued_commits.clear();
         self.executed_commits.clear();
         self.unread_range.last = Position(0);
@@ -429,6 +440,10 @@ impl Log {
     /// Appends a verified block of catch-up, which may start below the stored head.
     pub fn append_downloaded(&mut self, mut block: CertifiedBlock) -> Result<(), HaltReason> {
         let new_head = LogHead::from(&block.state);
+        if self.pending_base.is_some() {
+            let base = self.pending_base.take_if(|base| base.get_log_size() < new_head.log_size);
+            return base.map_or(Ok(()), |base| self.install_base(*base, block));
+        }
         if new_head.commit_index <= self.get_executed_index() {
             return self.certify(&block.state.certificate);
         }
@@ -460,7 +475,8 @@ impl Log {
 
     /// Appends the intact blocks that followed a damaged one, once the log has reached them (R1).
     pub fn reattach_blocks(&mut self) -> Result<(), HaltReason> {
-        while self.unsynced_blocks.len() < MAX_CHUNKS_PER_SYNC
+        while self.pending_base.is_none()
+            && self.unsynced_blocks.len() < MAX_CHUNKS_PER_SYNC
             && let Some(block) = self.store.read_detached_block()?
         {
             self.append_downloaded(block)?;

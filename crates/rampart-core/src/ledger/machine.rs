@@ -8,6 +8,7 @@ use super::effects::Effects;
 use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
 use super::job::WorkResult;
+use super::joining::Joining;
 use super::log::Log;
 use super::membership::Membership;
 use super::sealing::Sealer;
@@ -48,6 +49,7 @@ pub struct Ledger {
     evidence: EvidenceTracker,
     serving: Serving,
     sealer: Sealer,
+    joining: Joining,
     effects: Effects,
     is_halted: bool,
     next_status_at: Timestamp,
@@ -88,6 +90,7 @@ impl Ledger {
         let member_id = config.keyring.as_ref().map(|keyring| keyring.get_member_id());
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
+            joining: Joining::new(&context, &config, &log, member_id),
             sealer: Sealer::new(&context, member_id, log.store.get_history_stores()),
             log,
             current_day,
@@ -174,6 +177,17 @@ impl Ledger {
                     result?;
                     self.record_writer.complete_job();
                 }
+                WorkResult::Joining(result) => {
+                    self.joining.handle_result(result, &mut self.sources, effects)?;
+                    if self
+                        .joining
+                        .get_status()
+                        .snapshot
+                        .is_some_and(|it| it.stored_chunk_count % it.chunk_count == 0)
+                    {
+                        self.next_status_at = effects.now;
+                    }
+                }
                 WorkResult::Sealing(result) => {
                     if self.sealer.handle_result(result, &self.log, effects.now)? {
                         self.next_status_at = effects.now;
@@ -202,22 +216,27 @@ impl Ledger {
                 self.complete_head_request(sender);
                 is_current
             }
+            LedgerMessage::SealingState(state) => {
+                self.observe_certificate(sender, &state.certificate)
+            }
             _ => true,
         };
         let (sources, effects) = (&mut self.sources, &mut self.effects);
-        if let LedgerMessage::Entries { range, chunk } = &message
+        if let LedgerMessage::Entries { chunk, .. } | LedgerMessage::OldEntries { chunk, .. } =
+            &message
             && (self.catch_up.lacks_epoch_proof(chunk)
                 || !self.chain.is_chunk_current(sender, chunk, effects))
+            && let Some((request, _)) = message.get_answered_request()
         {
-            sources.handle_refusal(DataRequest::Entries(*range), sender, effects.now);
+            sources.handle_refusal(request, sender, effects.now);
             return Ok(());
         }
         if let Some((request, byte_count)) = message.get_answered_request()
             // A repair asks several peers for one range, and tracks those requests itself.
             && !matches!(request, DataRequest::UnverifiedEntries(_))
             && !sources.accept_reply(request, sender, byte_count, effects.now)
-// A transition proves itself.
-&& !matches!(request, DataRequest::Transition(_))
+            // A transition proves itself.
+            && !matches!(request, DataRequest::Transition(_))
         {
             return Ok(());
         }
@@ -253,6 +272,22 @@ impl Ledger {
             LedgerMessage::UnverifiedEntries { range, runs } => {
                 self.route_entry_reply(&EntryReply { sender, range, runs });
             }
+            LedgerMessage::SealingState(_) if !is_current => sources.record_history_failure(sender),
+            LedgerMessage::SealingState(mut state) => {
+                match self.catch_up.verify_state(&mut state) {
+                    Ok(()) => self.joining.handle_state(sender, *state, sources),
+                    Err(error) => sources.exclude_peer(sender, &error, effects),
+                }
+            }
+            LedgerMessage::Manifest { .. }
+            | LedgerMessage::SnapshotChunk { .. }
+            | LedgerMessage::StripeTable { .. }
+            | LedgerMessage::OldEntries { .. } => self.joining.handle_reply(
+                (sender, message),
+                (&self.log, self.chain.get_chain()),
+                sources,
+                effects,
+            ),
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
@@ -365,7 +400,10 @@ impl Ledger {
         }
         self.sealer.poll(&self.log, &mut self.effects);
         self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
-        self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
+        self.joining.poll(&mut self.log, &mut self.catch_up, &mut self.sources, &mut self.effects);
+        if self.joining.needs_next_entries() {
+            self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
+        }
         self.sources.send_requests(&mut self.effects);
         self.report_status();
         Ok(())
@@ -405,6 +443,7 @@ impl Ledger {
             unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
             unrepaired_range: self.repair.get_unrepaired_range(),
             sealing: self.sealer.get_status().clone(),
+            joining: self.joining.get_status(),
             counters: self.effects.counters,
         };
         let state = (

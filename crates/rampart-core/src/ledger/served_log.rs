@@ -1,5 +1,6 @@
 //! The reads with which a server answers the requests of peers and mirrors.
 
+use super::sealing::HistoryStores;
 use super::{DayRecordKey, EntryRun, LedgerStore, StoreError};
 use bytes::Bytes;
 use rampart_types::{CertifiedState, Digest, Position};
@@ -7,6 +8,8 @@ use std::ops::RangeInclusive;
 
 /// A stored log that any thread may have a view of. Each method is that of [`LedgerStore`].
 pub trait ServedLog {
+    fn get_history_stores(&self) -> Option<HistoryStores>;
+
     fn get_head(&self) -> Option<CertifiedState>;
 
     fn read_encoded_entries(
@@ -35,6 +38,10 @@ pub trait ServedLog {
 }
 
 impl ServedLog for dyn LedgerStore + '_ {
+    fn get_history_stores(&self) -> Option<HistoryStores> {
+        LedgerStore::get_history_stores(self)
+    }
+
     fn get_head(&self) -> Option<CertifiedState> {
         LedgerStore::get_head(self)
     }

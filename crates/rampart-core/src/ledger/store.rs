@@ -1,6 +1,7 @@
 //! The durable log, as the ledger sees it.
 
 use super::sealing::HistoryStores;
+use super::snapshot::LogBase;
 use bytes::Bytes;
 use rampart_types::{
     AccountKey, CertifiedState, ConfigurationNumber, Day, DayEnd, Digest, Entry, EventId, Position,
@@ -16,6 +17,15 @@ pub enum StoreError {
     /// Stored entries fail their checksum. [`LedgerStore::repair_entries`] can replace them.
     #[error("entries at positions {} to {} are corrupt on disk", .0.start(), .0.end())]
     Corrupt(RangeInclusive<Position>),
+    /// The result depends on entries before this position, which is the first stored one.
+    #[error("this server stores no entry before position {0}")]
+    Pruned(Position),
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(|error| Self::Io(error.to_string()))
+    }
 }
 
 /// Consecutive entries that follow the stored log and end at a certified checkpoint.
@@ -93,6 +103,10 @@ pub trait LedgerStore: Send {
 
     /// Returns what jobs use beside the ledger's thread. Without it, the server seals nothing.
     fn get_history_stores(&self) -> Option<HistoryStores>;
+
+    /// Replaces the synced log by the longer one of `base`, which has no entries and no head. The
+    /// caller appends the next block at once; a restart before its fsync ignores `base`.
+    fn install_base(&mut self, base: &LogBase) -> Result<(), StoreError>;
 
     /// Returns the day of the accepted registration of each of `accounts`, from memory. An account that
     /// genesis imports with age `a` has day `-a`.

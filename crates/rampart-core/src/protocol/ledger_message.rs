@@ -5,7 +5,7 @@ use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
     BlsSignature, CertifiedState, CommitCertificate, ConfigurationNumber, Day, Digest, Position,
-    ServerIndex, SignatureShare, Transition,
+    Seal, ServerIndex, SignatureShare, Transition,
 };
 use std::ops::RangeInclusive;
 
@@ -47,6 +47,18 @@ pub enum DataRequest {
     UnverifiedEntries(PositionRange),
     /// The element of the chain that leads to this configuration (M10).
     Transition(ConfigurationNumber),
+    /// Like `Head`, for the digest of the newest seal. No download waits for it.
+    SealingState,
+    /// The recent seal with this digest, and the manifest of its snapshot (N2).
+    Manifest(Digest),
+    /// The chunk of a snapshot with this hash.
+    SnapshotChunk(Digest),
+    StripeTable {
+        segment_index: u64,
+        generation: Position,
+    },
+    /// Like `Entries`, for a range before the requester's log. No download waits for it.
+    OldEntries(PositionRange),
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
@@ -109,6 +121,16 @@ pub enum LedgerMessage {
     Record(Payload),
     /// A step of the generation of the coin whose dealings have this digest.
     Coin { dealings_digest: Digest, step: CoinStep },
+    /// Answers [`DataRequest::SealingState`].
+    SealingState(Box<CertifiedState>),
+    /// Answers [`DataRequest::Manifest`].
+    Manifest { seal: Box<Seal>, manifest: Payload },
+    /// Answers [`DataRequest::SnapshotChunk`].
+    SnapshotChunk { digest: Digest, bytes: Payload },
+    /// Answers [`DataRequest::StripeTable`].
+    StripeTable { segment_index: u64, generation: Position, table: Payload },
+    /// Answers [`DataRequest::OldEntries`].
+    OldEntries { range: PositionRange, chunk: Box<LogChunk> },
 }
 
 impl LedgerMessage {
@@ -125,6 +147,19 @@ impl LedgerMessage {
                 let byte_count = runs.iter().map(|(_, entries)| entries.0.len()).sum();
                 Some((DataRequest::UnverifiedEntries(*range), byte_count))
             }
+            Self::SealingState(_) => Some((DataRequest::SealingState, 0)),
+            Self::Manifest { seal, manifest } => {
+                Some((DataRequest::Manifest(seal.compute_digest()), manifest.0.len()))
+            }
+            Self::SnapshotChunk { digest, bytes } => {
+                Some((DataRequest::SnapshotChunk(*digest), bytes.0.len()))
+            }
+            &Self::StripeTable { segment_index, generation, ref table } => {
+                Some((DataRequest::StripeTable { segment_index, generation }, table.0.len()))
+            }
+            Self::OldEntries { range, chunk } => {
+                Some((DataRequest::OldEntries(*range), chunk.entries.0.len()))
+            }
             _ => None,
         }
     }
@@ -133,7 +168,13 @@ impl LedgerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Entries { .. } | Self::DayProof { .. } | Self::UnverifiedEntries { .. }
+            Self::Manifest { .. }
+                | Self::SnapshotChunk { .. }
+                | Self::StripeTable { .. }
+                | Self::OldEntries { .. }
+                | Self::Entries { .. }
+                | Self::DayProof { .. }
+                | Self::UnverifiedEntries { .. }
         )
     }
 }

@@ -10,7 +10,7 @@ use super::{Api, convert_store_error, quotas::AccountAge, shares::Lease};
 use crate::{pool::WorkerPool, read_clock};
 use futures::future::join_all;
 use rampart_core::consensus::Admission;
-use rampart_core::ledger::CertifiedBlock;
+use rampart_core::ledger::{CertifiedBlock, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::{Event, EventId, EventKind, Position, VerifiedEvent};
@@ -192,9 +192,10 @@ fn check_events(
                 Check::Decided(Outcome::Saved(saved))
             }
             // A failed lookup must not refuse an event that this server has admitted.
-            (Some(Outcome::Refused(ErrorCode::StorageError)), Some(copy)) => {
-                decide(index, copy, None)
-            }
+            (
+                Some(Outcome::Refused(ErrorCode::StorageError | ErrorCode::HistoryPruned)),
+                Some(copy),
+            ) => decide(index, copy, None),
             (_, Some(copy)) => decide(index, copy, logged),
             (None, None) if is_refusing => build_refusal(ErrorCode::Overloaded),
             (_, None) => {
@@ -230,6 +231,8 @@ fn find_outcomes(
     position: Position,
 ) -> impl Iterator<Item = Option<Outcome>> {
     reader.find_events(keys).zip(keys).map(move |(result, (_, expiry_position))| match result {
+        // If the event is among the entries that are not stored, the ledger drops it as a duplicate.
+        Err(StoreError::Pruned(_)) if *expiry_position > position => None,
         Err(error) => Some(Outcome::Refused(convert_store_error(error).code)),
         // The store may be ahead of the label. The broadcast of that block resolves the event.
         Ok(Some(entry)) if entry.position > position => None,
@@ -319,7 +322,8 @@ async fn recheck_events(api: &Api, pool: &Arc<WorkerPool>, keys: Vec<LookupKey>)
     let mut pending = api.pending.lock();
     for (id, outcome) in outcomes {
         // After a failed lookup the outcome is unknown, which is not a refusal.
-        if !matches!(outcome, Outcome::Refused(ErrorCode::StorageError)) {
+        if !matches!(outcome, Outcome::Refused(ErrorCode::StorageError | ErrorCode::HistoryPruned))
+        {
             pending.resolve_event(&id, outcome);
         }
     }

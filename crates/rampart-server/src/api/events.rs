@@ -182,7 +182,7 @@ async fn reply_in_json(
     };
     let build_refusal = |code, message| {
         api.metrics.count_refusals(code, 1);
-        reply::build_error(label, ErrorReply { code, message, id: Some(id) })
+        reply::build_error(label, ErrorReply { id: Some(id), ..ErrorReply::new(code, message) })
     };
     match outcome {
         Some((
@@ -477,6 +477,7 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
     let snapshot = Snapshot::capture(&api.handle);
     let policy = api.handle.get_body_policy();
     let build_reply = move |log: &LogReader| {
+        let first_position = log.get_first_position();
         Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
             Some((entry, proof)) if policy.is_withheld(&entry) => {
                 build_withheld_reply(&snapshot, (&entry).into(), proof)
@@ -484,7 +485,15 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
             Some((entry, proof)) => build_receipt_reply(&snapshot, (&entry).into(), proof),
             None if is_pending => build_pending_reply(&snapshot, id),
             None => {
-                snapshot.build_not_found(format!("event {id} is neither saved nor pending here"))
+                let first_position = first_position.max(log.get_first_position());
+                let message = format!(
+                    "event {id} is neither pending here nor saved from position {first_position} on"
+                );
+                let error = ErrorReply::new(ErrorCode::NotFound, message);
+                reply::build_error(
+                    snapshot.get_label(),
+                    ErrorReply { first_indexed_position: Some(first_position), ..error },
+                )
             }
         })
     };

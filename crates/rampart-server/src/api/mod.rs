@@ -160,6 +160,10 @@ fn convert_store_error(error: StoreError) -> ErrorReply {
     tracing::debug!(%error, "a read of the API failed");
     match error {
         StoreError::Corrupt(_) => ErrorReply::new(ErrorCode::StorageError, error),
+        StoreError::Pruned(position) => ErrorReply {
+            first_indexed_position: Some(position),
+            ..ErrorReply::new(ErrorCode::HistoryPruned, error)
+        },
         StoreError::Io(_) => ErrorCode::StorageError.into(),
     }
 }

@@ -92,6 +92,9 @@ fn get_history_status(api: &Api) -> HistoryStatus {
         sealed_segment_count: seals.map_or(0, |it| it.get_sealed_segment_count()),
         sealed_position: seals.map(|it| it.get_sealed_size()).unwrap_or_default(),
         encoded_position: ledger.sealing.encoded_size,
+        first_indexed_position: api.handle.get_log_reader().get_first_position(),
+        missing_table_position: ledger.joining.missing_table_size,
+        snapshot: ledger.joining.snapshot,
     }
 }
 

@@ -203,7 +203,8 @@ impl Diagnosis<'_> {
     }
 
     fn check_sealing(&mut self) {
-        if let Some(error) = self.handle.get_ledger_status().sealing.error.clone() {
+        let status = self.handle.get_ledger_status();
+        if let Some(error) = status.joining.error.clone().or(status.sealing.error.clone()) {
             self.add_cause(CauseCode::SealingDelayed, error);
         }
     }
@@ -322,6 +323,13 @@ impl Diagnosis<'_> {
                 (CauseCode::Starting, "this server connects to its peers and joins them".into())
             }
             (ServerState::NoQuorum, _) => (CauseCode::TooFewPeers, self.describe_reachability()),
+            _ if let Some(snapshot) = handle.get_ledger_status().joining.snapshot => {
+                let message = format!(
+                    "{} of the {} chunks of the snapshot at position {} are stored",
+                    snapshot.stored_chunk_count, snapshot.chunk_count, snapshot.position
+                );
+                (CauseCode::DownloadingLog, message)
+            }
             (_, Some(target)) => {
                 let position = view.label.committed_position;
                 (

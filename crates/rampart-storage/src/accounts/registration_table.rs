@@ -116,6 +116,11 @@ impl RegistrationTable {
         black_box(rows.iter().map(read_row).fold(0, u64::wrapping_add));
     }
 
+    /// Returns the position of the last row, or 0.
+    pub fn get_last_position(&self) -> Position {
+        self.row_blocks.last().and_then(|rows| rows.last()).map_or(Position(0), |row| row.position)
+    }
+
     /// Returns the number of rows before `position`.
     pub fn count_rows_before(&self, position: Position) -> usize {
         let block_count = self.row_blocks.partition_point(|rows| rows[0].position < position);

@@ -9,8 +9,8 @@ use crate::segment::SegmentSet;
 use crate::{Disk, DiskFile};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use rampart_core::ledger::PREFETCHED_EVENT_COUNT;
-use rampart_types::{AccountKey, Day, Entry, EntryContent, EventKind, Position, Verdict};
+use rampart_core::ledger::{PREFETCHED_EVENT_COUNT, snapshot::Registration};
+use rampart_types::{AccountKey, Day, Entry, Position};
 use std::ops::{Range, RangeInclusive};
 use std::{io, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,46 +18,25 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A Borsh [`Registration`] and its checksum.
 const ROW_BYTES: usize = 48;
 
-#[derive(Clone, Copy, BorshSerialize)]
-struct Registration {
-    account: AccountKey,
-    day: Day,
-    position: Position,
-}
-
-impl Registration {
-    /// Returns `None` if `bytes` fail the checksum of the row at `index`.
-    fn from_bytes(bytes: &[u8; ROW_BYTES], index: usize) -> Option<Self> {
-        let (account, bytes) = strip_checksum(bytes, index as u64)?.split_first_chunk()?;
-        Some(Self {
-            account: AccountKey(*account),
-            day: Day(u32::from_le_bytes(*bytes.first_chunk()?)),
-            position: Position(u64::from_le_bytes(*bytes.last_chunk()?)),
-        })
-    }
-
-    fn from_entry(entry: &Entry) -> Option<Self> {
-        let EntryContent::Event { event, verdict: Verdict::Accepted } = &entry.content else {
-            return None;
-        };
-        let Entry { day, position, .. } = *entry;
-        (event.get_kind() == EventKind::Registration).then(|| Self {
-            account: event.get_header().account,
-            day,
-            position,
-        })
-    }
+/// Returns `None` if `bytes` fail the checksum of the row at `index`.
+fn decode_row(bytes: &[u8; ROW_BYTES], index: usize) -> Option<Registration> {
+    let (account, bytes) = strip_checksum(bytes, index as u64)?.split_first_chunk()?;
+    Some(Registration {
+        account: AccountKey(*account),
+        day: Day(u32::from_le_bytes(*bytes.first_chunk()?)),
+        position: Position(u64::from_le_bytes(*bytes.last_chunk()?)),
+    })
 }
 
 /// Identifies the first rows of the file, so that no row of another branch is used.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RegistrationPrefix {
-    row_count: u64,
-    digest: u64,
+    pub row_count: u64,
+    pub digest: u64,
 }
 
 impl RegistrationPrefix {
-    fn extend(self, row: &Registration) -> Self {
+    pub fn extend(self, row: &Registration) -> Self {
         let seed = self.digest ^ row.position.0 ^ u64::from(row.day.0).reverse_bits();
         Self { row_count: self.row_count + 1, digest: xxh3_64_with_seed(&row.account.0, seed) }
     }
@@ -159,12 +138,20 @@ impl Registrations {
         entries: &[Entry],
     ) -> io::Result<RegistrationPrefix> {
         let rows: Vec<_> = entries.iter().filter_map(Registration::from_entry).collect();
-        let new_prefix = rows.iter().fold(prefix, RegistrationPrefix::extend);
+        self.append_rows(prefix, &rows)
+    }
+
+    /// Like [`Self::append_entries`]. The rows of a snapshot may have preceded these, or overlap this call.
+    pub fn append_rows(
+        &self,
+        prefix: RegistrationPrefix,
+        rows: &[Registration],
+    ) -> io::Result<RegistrationPrefix> {
         if !rows.is_empty() {
-            self.write_rows(prefix.row_count as usize, &rows)?;
-            self.insert_rows(&rows);
+            self.write_rows(prefix.row_count as usize, rows)?;
+            self.insert_rows(rows);
         }
-        Ok(new_prefix)
+        Ok(rows.iter().fold(prefix, RegistrationPrefix::extend))
     }
 
     /// Returns the day and the position of each of `accounts`, whose rows should fit in the CPU cache.
@@ -215,7 +202,7 @@ impl Registrations {
         let mut bytes = self.file.read_at((indexes.start * ROW_BYTES) as u64, length)?;
         bytes.resize(length, 0);
         let rows = bytes.as_chunks().0.iter().zip(indexes);
-        Ok(rows.map(|(bytes, index)| Registration::from_bytes(bytes, index)).collect())
+        Ok(rows.map(|(bytes, index)| decode_row(bytes, index)).collect())
     }
 
     fn write_rows(&self, first_index: usize, rows: &[Registration]) -> io::Result<()> {
@@ -227,7 +214,11 @@ impl Registrations {
             let hash_row =
                 |it: &Registration| (Fingerprint::from_key(&it.account), it.day, it.position);
             let hashed_rows: Vec<_> = chunk.iter().map(hash_row).collect();
-            self.table.write().append_rows(&hashed_rows);
+            let mut table = self.table.write();
+            let last_position = table.get_last_position();
+            table.append_rows(
+                &hashed_rows[hashed_rows.partition_point(|it| it.2 <= last_position)..],
+            );
         }
     }
 }

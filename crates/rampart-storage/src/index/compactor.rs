@@ -76,6 +76,37 @@ impl IndexCompactor {
         Ok(())
     }
 
+    /// Drops all runs and tables.
+    pub fn clear_index(&mut self) {
+        let mut state = self.index.state.write();
+        state.active_table.clear();
+        state.frozen_tables.clear();
+        let runs = std::mem::take(&mut state.runs);
+        let outputs =
+            std::mem::take(&mut self.merges).into_values().map(|merge| merge.output.descriptor);
+        let descriptors = runs.iter().map(|run| run.descriptor).chain(outputs);
+        self.obsolete_names.extend(descriptors.filter_map(|run| run.get_file_name()));
+    }
+
+    /// Adds the `records` of `positions`, which end before the log. A run may still cover the last of them.
+    pub fn prepend_run(
+        &mut self,
+        mut records: Vec<Record>,
+        positions: RangeInclusive<Position>,
+    ) -> io::Result<()> {
+        let (first, mut last) = positions.into_inner();
+        last = self
+            .index
+            .get_runs()
+            .first()
+            .map_or(last, |run| last.min(run.descriptor.first_position - 1));
+        records.retain(|record| record.position <= last);
+        let run = self.write_run(records, first..=last)?;
+        let mut state = self.index.state.write();
+        state.runs = run.map(Arc::new).into_iter().chain(state.runs.iter().cloned()).collect();
+        Ok(())
+    }
+
     fn create_writer(
         &mut self,
         level: u8,

@@ -15,7 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
 use parking_lot::RwLock;
 use rampart_types::{Entry, EventId, Position};
-use run::{Record, Run, RunDescriptor, is_run_file_name};
+pub(crate) use run::Record;
+use run::{Run, RunDescriptor, is_run_file_name};
 use siphasher::sip::SipHasher13;
 use std::{collections::VecDeque, io, ops::RangeInclusive, sync::Arc};
 
@@ -68,7 +69,7 @@ impl IdIndex {
         Ok(Self { hasher: SipHasher13::new_with_key(&descriptor.hash_key), state: state.into() })
     }
 
-    fn build_records(&self, entries: &[Entry]) -> impl Iterator<Item = Record> {
+    pub fn build_records(&self, entries: &[Entry]) -> impl Iterator<Item = Record> {
         (entries.iter())
             .map(|it| Record { hash: self.hasher.hash(&it.get_id().0), position: it.position })
     }

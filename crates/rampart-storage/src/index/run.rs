@@ -34,7 +34,7 @@ const COUNTER_BYTES: usize = 6;
 
 /// The hash of an ID, and the position of its entry.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Record {
+pub(crate) struct Record {
     pub hash: u64,
     pub position: Position,
 }

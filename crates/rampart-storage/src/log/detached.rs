@@ -45,6 +45,12 @@ impl DetachedRecords {
         (*last_position, self.blocked_index) = (position.max(*last_position), None);
     }
 
+    /// Forgets the files that start before `first_position`, where the log now starts.
+    pub fn restart_at(&mut self, first_position: Position) {
+        (self.last_positions, self.blocked_index) =
+            (self.last_positions.split_off(&first_position), None);
+    }
+
     /// Returns the highest position of a detached record in `segment`, or 0.
     pub fn get_last_position(&self, segment: &Segment) -> Position {
         self.last_positions.get(&segment.get_first_position()).copied().unwrap_or_default()

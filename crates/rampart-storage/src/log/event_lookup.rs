@@ -10,6 +10,7 @@ impl LogReader {
         &self,
         keys: &[(EventId, Position)],
     ) -> impl Iterator<Item = Result<Option<Entry>, StoreError>> {
+        let first_position = self.get_first_position();
         let probe_chunk = |keys: &[(EventId, Position)]| {
             let build_query =
                 |&(id, expiry): &(_, Position)| (id, expiry - self.log.replay_window..=expiry);
@@ -17,9 +18,9 @@ impl LogReader {
             self.log.ids.probe_filters(&queries).into_iter().zip(queries)
         };
         let probes = keys.chunks(PREFETCHED_EVENT_COUNT).flat_map(probe_chunk);
-        probes.map(|(may_exist, (id, positions))| match may_exist {
+        probes.map(move |(may_exist, (id, positions))| match may_exist {
             true => self.find_entry_among(&id, positions),
-            false => Ok(None),
+            false => self.check_indexed(*positions.start(), first_position).map(|()| None),
         })
     }
 }

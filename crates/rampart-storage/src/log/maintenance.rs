@@ -4,14 +4,14 @@ use super::Log;
 use super::manifest::{LogTip, MANIFEST_FILE_NAME, Manifest};
 use crate::checksum::write_sealed_file;
 use crate::error::LogResult;
-use crate::index::{IndexCompactor, Progress};
+use crate::index::{IndexCompactor, Progress, Record};
 use crate::segment::StateRow;
 use parking_lot::{Condvar, Mutex};
 use rampart_core::ledger::StoreError;
-use rampart_types::Position;
+use rampart_types::{Position, merkle::MerkleFrontier};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 /// The limit on tips that wait for maintenance. Beyond it, the writer flushes by itself.
 const MAX_PENDING_TIP_COUNT: usize = 3;
@@ -118,6 +118,37 @@ impl Log {
         self.write_manifest(&mut self.flush_queue.state.lock())
     }
 
+    /// Runs `restart_components`, empties the ID index, and writes the manifest of `tip`.
+    pub(super) fn restart_index(
+        &self,
+        tip: Arc<LogTip>,
+        restart_components: impl FnOnce(),
+    ) -> io::Result<()> {
+        let state = &mut self.flush_queue.state.lock();
+        restart_components();
+        self.flush_queue.pending_tips.lock().clear();
+        self.flush_queue.is_manifest_invalid.store(false, Ordering::SeqCst);
+        state.compactor.clear_index();
+        state.uncompacted_segments.clear();
+        state.flushed_tip = tip;
+        self.write_manifest(state)
+    }
+
+    /// Adds the durable segment of `positions` and its index `records`, if it precedes the log.
+    pub(super) fn prepend_segment(
+        &self,
+        records: Vec<Record>,
+        positions: RangeInclusive<Position>,
+    ) -> io::Result<()> {
+        let state = &mut self.flush_queue.state.lock();
+        if *positions.end() + 1 != self.segments.get_first_position() {
+            return Ok(());
+        }
+        state.compactor.prepend_run(records, positions.clone())?;
+        self.segments.prepend_segment(*positions.start());
+        self.write_manifest(state)
+    }
+
     /// Writes the manifest of the oldest pending tip, and returns whether there was one.
     fn flush_pending_tip(&self, state: &mut MaintenanceState) -> LogResult<bool> {
         let pending_tips = &self.flush_queue.pending_tips;
@@ -144,6 +175,7 @@ impl Log {
         let mut manifest = Manifest {
             tip: state.flushed_tip.clone(),
             segment_positions: self.segments.list_first_positions(),
+            missing_prefix: MerkleFrontier::clone(&self.tree.get_missing_prefix()),
             id_index: state.compactor.build_descriptor(),
             day_ends: self.day_ends.read().clone(),
         };

@@ -15,6 +15,8 @@ pub(super) struct Manifest {
     pub tip: Arc<LogTip>,
     /// The first position of each retained segment.
     pub segment_positions: Vec<Position>,
+    /// The leaves whose Merkle nodes are not stored.
+    pub missing_prefix: MerkleFrontier,
     pub id_index: IndexDescriptor,
     pub day_ends: Vec<(Position, DayEnd)>,
 }
@@ -23,6 +25,8 @@ pub(super) struct Manifest {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogTip {
     pub head: Option<Arc<CertifiedState>>,
+    /// The log size while there is no `head`: 0, or that of an installed snapshot.
+    pub base_size: Position,
     /// The roots of the maximal perfect subtrees, largest first.
     pub subtree_roots: Vec<Digest>,
     /// The size of all entries, and of those in the newest segment, as G1 counts it.
@@ -41,7 +45,7 @@ pub(super) struct TreeExtension {
 
 impl LogTip {
     pub fn get_log_size(&self) -> Position {
-        self.head.as_ref().map_or(Position(0), |head| head.certificate.checkpoint.log_size)
+        self.head.as_ref().map_or(self.base_size, |head| head.certificate.checkpoint.log_size)
     }
 
     pub fn get_commit_index(&self) -> CommitIndex {

@@ -3,6 +3,7 @@
 //! [`LogStore`] is the only writer of records, [`LogReader`] serves the synced ones, and
 //! [`LogMaintenance`] flushes, compacts and scrubs in the background.
 
+mod base;
 mod day_records;
 mod detached;
 mod event_lookup;

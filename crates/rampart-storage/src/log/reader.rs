@@ -33,12 +33,18 @@ impl LogReader {
         self.log.served_tip.read().get_log_size()
     }
 
+    /// Returns the first position whose entry is stored, and found by its ID. Reads before it fail
+    /// with [`StoreError::Pruned`].
+    pub fn get_first_position(&self) -> Position {
+        self.log.segments.get_first_position()
+    }
+
     /// Returns about how much disk space the synced log takes, with its indexes.
     pub fn estimate_stored_bytes(&self) -> u64 {
         /// An entry's record header, slot and index record, and its shares of a bucket and of the nodes.
         const OVERHEAD_BYTES_PER_ENTRY: u64 = 50;
         let tip = self.log.get_served_tip();
-        let overhead_bytes = tip.get_log_size().0 * OVERHEAD_BYTES_PER_ENTRY;
+        let overhead_bytes = (tip.get_log_size() - tip.base_size.0).0 * OVERHEAD_BYTES_PER_ENTRY;
         tip.entry_bytes + overhead_bytes + tip.registrations.get_file_bytes()
     }
 
@@ -68,13 +74,13 @@ impl LogReader {
         Ok(self.read_entries(position..=position, usize::MAX)?.pop())
     }
 
-    /// Returns the entry with `id`.
+    /// Returns the entry with `id`. It fails instead of returning `None` unless the whole log is stored.
     pub fn find_entry(&self, id: &EventId) -> Result<Option<Entry>, StoreError> {
         self.find_entry_among(id, Position(1)..=Position(u64::MAX))
     }
 
     /// Returns the entry of `event`. Searches only the positions that the event can take (L2), so
-    /// the cost does not grow with the log.
+    /// the cost does not grow with the log. It returns `None` only if all of those are stored (N3).
     pub fn find_event(&self, event: &Event) -> Result<Option<Entry>, StoreError> {
         let expiry_position = event.get_header().expiry_position;
         let positions = expiry_position - self.log.replay_window..=expiry_position;
@@ -87,12 +93,28 @@ impl LogReader {
         id: &EventId,
         positions: RangeInclusive<Position>,
     ) -> Result<Option<Entry>, StoreError> {
-        for position in self.log.ids.find_candidates(id, positions)? {
+        let ((first, last), first_position) = (positions.into_inner(), self.get_first_position());
+        for position in self.log.ids.find_candidates(id, first.max(first_position)..=last)? {
             if let Some(entry) = self.read_entry(position)?.filter(|it| it.get_id() == *id) {
                 return Ok(Some(entry));
             }
         }
-        Ok(None)
+        self.check_indexed(first, first_position).map(|()| None)
+    }
+
+    /// Fails unless a lookup that has started with `first_position` has covered all from `position` on.
+    pub(super) fn check_indexed(
+        &self,
+        position: Position,
+        first_position: Position,
+    ) -> Result<(), StoreError> {
+        // An installation or the backfill may have changed the index meanwhile.
+        let first_position = first_position.max(self.get_first_position());
+        if position.max(Position(1)) < first_position {
+            Err(StoreError::Pruned(first_position))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns the root of each RFC 6962 subtree, given as a range of leaf indexes.
@@ -123,14 +145,14 @@ impl LogReader {
         proof.ok().filter(|_| log_size <= self.get_log_size())
     }
 
-    /// Returns the entry with `id` in the log of `log_size`, and its audit path in that log.
+    /// Returns the stored entry with `id` in the log of `log_size`, and its audit path in that log.
     pub fn find_entry_with_proof(
         &self,
         id: &EventId,
         log_size: Position,
     ) -> Result<Option<(Entry, Vec<Digest>)>, StoreError> {
         let tip = self.log.get_served_tip();
-        let positions = Position(1)..=log_size.min(tip.get_log_size());
+        let positions = self.get_first_position()..=log_size.min(tip.get_log_size());
         self.log.read_tree(&tip, |tree| {
             for position in self.log.ids.find_candidates(id, positions)? {
                 let entry = tree.read_entry(position)?;

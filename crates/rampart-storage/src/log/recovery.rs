@@ -43,11 +43,31 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         true => options.disk.clone(),
         false => Arc::new(OverlayDisk::new(options.disk.clone())),
     };
+    let log = replay_log(disk.clone(), &options, true)?;
+    if log.store.get_head().is_some()
+        || log.store.create_reader().get_first_position() == Position(1)
+    {
+        return Ok(log);
+    }
+    tracing::warn!(
+        "no certificate follows the installed snapshot; replaying the log from position 1"
+    );
+    drop(log);
+    replay_log(disk, &options, false)
+}
+
+/// Unless `uses_base`, ignores the index manifest and all snapshots.
+fn replay_log(
+    disk: Arc<dyn Disk>,
+    options: &LogOptions,
+    uses_base: bool,
+) -> Result<RecoveredLog, OpenError> {
     // The listing follows these two reads, so that it covers both while a server is writing.
     let (head_file, head_records) = HeadFile::open(&*disk)?;
-    let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?;
+    let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?.filter(|_| uses_base);
     let files = disk.list_files()?;
-    let (log, manifest) = match manifest.map(|it| Ok((open_log(&disk, &options, &it)?, it))) {
+    let mut base = None;
+    let (log, manifest) = match manifest.map(|it| Ok((open_log(&disk, options, &it)?, it))) {
         Some(Ok(result)) => result,
         Some(Err(LogError::Io(error))) => return Err(error.into()),
         _ => {
@@ -61,10 +81,15 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
             let manifest = Manifest {
                 tip: Arc::default(),
                 segment_positions: vec![Position(1)],
+                missing_prefix: MerkleFrontier::default(),
                 id_index: IndexDescriptor::new(options.secret.compute_index_key()),
                 day_ends: Vec::new(),
             };
-            (open_log(&disk, &options, &manifest).map_err(StoreError::from)?, manifest)
+            let log = open_log(&disk, options, &manifest).map_err(StoreError::from)?;
+            if uses_base {
+                base = log.prepare_stored_base(&files)?;
+            }
+            (log, manifest)
         }
     };
     for name in files.keys().filter(|_| options.is_writable) {
@@ -73,11 +98,15 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         }
     }
 
+    if let Some(base) = base {
+        *log.served_tip.write() = log.install_base(&base).map_err(StoreError::from)?;
+    }
+    let tip = log.get_served_tip();
     log.segments.record_missing_files(&files);
-    let (flushed_size, recorded_head) = (manifest.tip.get_log_size(), head_records.get_newest());
+    let (flushed_size, recorded_head) = (tip.get_log_size(), head_records.get_newest());
     let mut detached = DetachedRecords::new(log.segments.clone(), recorded_head.clone());
     let flushed_position = log.segments.find_segment(flushed_size + 1)?.0.get_first_position();
-    let oldest_position = manifest.tip.first_detached_file.unwrap_or(flushed_position);
+    let oldest_position = tip.first_detached_file.unwrap_or(flushed_position);
     let mut first_positions = list_stored_segments(&files);
     first_positions.insert(flushed_position);
     for first_position in first_positions.range(oldest_position.min(flushed_position)..) {
@@ -85,10 +114,10 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         // After a crash or a failed fsync, the page cache can hold bytes that the disk does not.
         segment.sync_records()?;
         segment.evict_records(0..segment.get_file_length())?;
-        detached.scan_segment(&segment, find_tail_offset(&segment, &manifest.tip)?)?;
+        detached.scan_segment(&segment, find_tail_offset(&segment, &tip)?)?;
     }
     let recorded_index = get_commit_index(&recorded_head);
-    let mut store = LogStore::new(log.into(), &options, detached, head_file, recorded_index)?;
+    let mut store = LogStore::new(log.into(), options, detached, head_file, recorded_index)?;
     store.replay_blocks()?;
     let head = store.get_head().map(|head| head.certificate.checkpoint);
     let (commit_index, log_size) =
@@ -150,7 +179,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
             disk.clone(),
             segments.clone(),
             stripe_entry_count,
-            &frontier,
+            (manifest.missing_prefix.clone(), &frontier),
             recent_leaf_count,
         ),
         ids,

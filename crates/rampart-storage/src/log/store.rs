@@ -14,6 +14,7 @@ use crate::unreadable_pages::ZeroFillDisk;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rampart_core::ledger::sealing::HistoryStores;
+use rampart_core::ledger::snapshot::LogBase;
 use rampart_core::ledger::{
     CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, ObjectStore, PendingSync, StoreError,
 };
@@ -319,6 +320,10 @@ impl LedgerStore for LogStore {
 
     fn get_history_stores(&self) -> Option<HistoryStores> {
         Some(self.build_history_stores())
+    }
+
+    fn install_base(&mut self, base: &LogBase) -> Result<(), StoreError> {
+        self.log.clone().guard_write(|| self.restart_at(base))
     }
 
     fn get_registration_days(&self, accounts: &[AccountKey]) -> Vec<Option<i64>> {

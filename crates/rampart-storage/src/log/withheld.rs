@@ -132,12 +132,14 @@ impl LogMaintenance {
 
 impl Log {
     /// Appends the stub of each served entry whose erasure is incomplete, and returns those erasures.
-    /// A damaged entry waits for its repair.
-    fn append_erased_stubs(&self) -> LogResult<Vec<(EventId, Position)>> {
+    /// A damaged entry waits for its repair, and one before the log for the backfill.
+    pub(super) fn append_erased_stubs(&self) -> LogResult<Vec<(EventId, Position)>> {
         let (withheld, log_size) = (&self.withheld, self.get_served_tip().get_log_size());
         let mut candidates = withheld.erased_events.read().clone();
-        let stubs = withheld.stubs.lock();
-        candidates.retain(|id, it| *it <= log_size && stubs.get(it) != Some(&Some(*id)));
+        let (stubs, stored_positions) =
+            (withheld.stubs.lock(), self.segments.get_first_position()..=log_size);
+        candidates
+            .retain(|id, it| stored_positions.contains(it) && stubs.get(it) != Some(&Some(*id)));
         drop(stubs);
         let mut erasures = Vec::new();
         for (id, position) in candidates {

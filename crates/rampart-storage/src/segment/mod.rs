@@ -2,6 +2,7 @@
 
 mod file;
 mod offsets;
+mod old_segments;
 mod record;
 mod seal_index;
 
@@ -184,8 +185,7 @@ impl SegmentSet {
         let last_position =
             first_positions.get(next_index).map_or(Position(u64::MAX), |it| *it - 1);
         let Some(first_position) = next_index.checked_sub(1).map(|it| first_positions[it]) else {
-            let message = format!("position {position} precedes the first stored segment");
-            return Err(io::Error::other(message));
+            return Err(io::Error::other(StoreError::Pruned(first_positions[0])));
         };
         drop(first_positions);
         Ok((self.open_segment(first_position)?, last_position))
@@ -378,6 +378,10 @@ impl SegmentSet {
         log_sizes: RangeInclusive<Position>,
     ) -> io::Result<Option<CertifiedState>> {
         let (mut min_size, max_size) = log_sizes.into_inner();
+        // Only a log that starts at position 1 has a state of the empty log.
+        min_size = Some(self.get_first_position())
+            .filter(|it| it.0 > 1)
+            .map_or(min_size, |it| it.max(min_size));
         while min_size <= max_size {
             let (segment, segment_end) = self.find_segment(min_size.max(Position(1)))?;
             let row = segment.select_states(|rows| {

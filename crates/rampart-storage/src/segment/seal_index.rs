@@ -1,7 +1,8 @@
 //! The latest certified seal of each sealed segment, also of those that this server does not store.
 
 use parking_lot::RwLock;
-use rampart_types::{Position, Seal};
+use rampart_core::ledger::sealing::KEPT_SNAPSHOT_COUNT;
+use rampart_types::{Digest, Position, Seal};
 
 /// By segment index.
 #[derive(Default)]
@@ -18,6 +19,13 @@ impl SealIndex {
                 None => known_seals.push(*seal),
             }
         }
+    }
+
+    /// Returns the seal with `digest` among those of the segments whose snapshots are kept.
+    pub fn find_recent_seal(&self, digest: &Digest) -> Option<Seal> {
+        let seals = self.0.read();
+        let mut recent_seals = seals.iter().rev().take(KEPT_SNAPSHOT_COUNT as usize);
+        recent_seals.find(|seal| seal.compute_digest() == *digest).copied()
     }
 
     /// Returns the seal of the segment with `position`.

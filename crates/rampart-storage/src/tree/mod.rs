@@ -13,7 +13,7 @@ use crate::disk::open_or_create_file;
 use crate::segment::SegmentSet;
 use crate::{Disk, DiskFile};
 use parking_lot::{Mutex, RwLock};
-use rampart_types::{Digest, Position, merkle::MerkleFrontier};
+use rampart_types::{Digest, Position, StripeTable, merkle::MerkleFrontier};
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::{io, sync::Arc};
 
@@ -35,6 +35,8 @@ pub(crate) struct Tree {
     files: Mutex<BTreeMap<u8, Arc<dyn DiskFile>>>,
     recent_levels: RwLock<Vec<RecentLevel>>,
     recent_leaf_count: usize,
+    /// The leaves whose nodes are not stored, except for these subtree roots.
+    missing_prefix: RwLock<Arc<MerkleFrontier>>,
 }
 
 #[derive(Default)]
@@ -43,30 +45,67 @@ struct RecentLevel {
     nodes: VecDeque<Digest>,
 }
 
+fn build_recent_levels(frontier: &MerkleFrontier) -> Vec<RecentLevel> {
+    let size = frontier.get_size();
+    let mut roots = frontier.get_subtree_roots().iter().rev().copied();
+    let create_level = |level: u32| {
+        let node_count = size >> level;
+        let nodes = roots.by_ref().take(node_count as usize % 2).collect();
+        RecentLevel { first_index: node_count & !1, nodes }
+    };
+    (0..u64::BITS - size.leading_zeros()).map(create_level).collect()
+}
+
 impl Tree {
     pub fn new(
         disk: Arc<dyn Disk>,
         segments: Arc<SegmentSet>,
         stripe_entry_count: u64,
-        frontier: &MerkleFrontier,
+        (missing_prefix, frontier): (MerkleFrontier, &MerkleFrontier),
         recent_leaf_count: usize,
     ) -> Self {
-        let size = frontier.get_size();
-        let mut roots = frontier.get_subtree_roots().iter().rev().copied();
-        let create_level = |level: u32| {
-            let node_count = size >> level;
-            let nodes = roots.by_ref().take(node_count as usize % 2).collect();
-            RecentLevel { first_index: node_count & !1, nodes }
-        };
-        let levels = (0..u64::BITS - size.leading_zeros()).map(create_level).collect();
         Self {
             disk,
             segments,
             stripe_level: stripe_entry_count.ilog2() as u8,
             files: Mutex::default(),
-            recent_levels: RwLock::new(levels),
+            recent_levels: build_recent_levels(frontier).into(),
+            missing_prefix: Arc::new(missing_prefix).into(),
             recent_leaf_count,
         }
+    }
+
+    pub fn get_missing_prefix(&self) -> Arc<MerkleFrontier> {
+        self.missing_prefix.read().clone()
+    }
+
+    /// Continues after `frontier`, which ends at a stripe, and forgets all nodes below it.
+    pub fn restart_at(&self, frontier: &MerkleFrontier) {
+        *self.missing_prefix.write() = Arc::new(frontier.clone());
+        *self.recent_levels.write() = build_recent_levels(frontier);
+    }
+
+    /// Stores the nodes from the stripe roots of `table` up, without a sync, if the missing prefix
+    /// ends with its segment.
+    pub fn prepend_table(&self, table: &StripeTable) -> io::Result<()> {
+        let (previous, missing_prefix) = (&table.previous_frontier, self.get_missing_prefix());
+        let stripe_count = previous.get_size() >> self.stripe_level;
+        let mut frontier = MerkleFrontier::new(stripe_count, previous.get_subtree_roots().to_vec())
+            .map_err(io::Error::other)?;
+        let roots: Vec<_> = table.rows.iter().map(|row| row.subtree_root).collect();
+        let interior_levels = frontier.extend(&roots);
+        if frontier.get_subtree_roots() != missing_prefix.get_subtree_roots() {
+            return Ok(());
+        }
+        let levels = [roots].into_iter().chain(interior_levels).step_by(UPPER_TIER_HEIGHT.into());
+        for (tier, nodes) in (2..).zip(levels) {
+            self.write_nodes(tier, previous.get_size() >> self.get_level(tier), &nodes)?;
+        }
+        let mut current_prefix = self.missing_prefix.write();
+        if Arc::ptr_eq(&current_prefix, &missing_prefix) {
+            *current_prefix = Arc::new(previous.clone());
+        }
+        Ok(())
     }
 
     fn get_level(&self, tier: u8) -> u8 {

@@ -2,9 +2,10 @@
 
 use super::Tree;
 use crate::error::{LogError, LogResult};
+use rampart_core::ledger::StoreError;
 use rampart_types::merkle::{self, MerkleFrontier, ProveError};
 use rampart_types::{Digest, Entry, Position};
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 /// Reads the nodes of the tree of `size` leaves. No stale or corrupt file can change a result.
 pub(crate) struct NodeReader<'a> {
@@ -12,6 +13,7 @@ pub(crate) struct NodeReader<'a> {
     size: u64,
     /// The roots of the maximal perfect subtrees, largest first.
     subtree_roots: &'a [Digest],
+    missing_prefix: Arc<MerkleFrontier>,
     /// By tier and index.
     verified_tiles: BTreeMap<(u8, u64), Tile>,
 }
@@ -20,23 +22,26 @@ pub(crate) struct NodeReader<'a> {
 struct Tile {
     /// Empty above tier 0.
     entries: Vec<Entry>,
-    /// The complete nodes of each level, from the tier's up.
+    /// The complete nodes of each level, from the tier's up, without those of the missing prefix.
     levels: Vec<Vec<Digest>>,
+    /// The number of the tier's nodes in the missing prefix.
+    missing_count: u64,
     frontier: MerkleFrontier,
 }
 
 impl Tile {
-    fn new(nodes: Vec<Digest>, entries: Vec<Entry>) -> Self {
-        let mut frontier = MerkleFrontier::default();
+    fn new(mut frontier: MerkleFrontier, nodes: Vec<Digest>, entries: Vec<Entry>) -> Self {
+        let missing_count = frontier.get_size();
         let mut levels = frontier.extend(&nodes);
         levels.insert(0, nodes);
-        Self { entries, levels, frontier }
+        Self { entries, levels, missing_count, frontier }
     }
 }
 
 impl<'a> NodeReader<'a> {
     pub fn new(tree: &'a Tree, size: Position, subtree_roots: &'a [Digest]) -> Self {
-        Self { tree, size: size.0, subtree_roots, verified_tiles: BTreeMap::new() }
+        let missing_prefix = tree.get_missing_prefix();
+        Self { tree, size: size.0, subtree_roots, missing_prefix, verified_tiles: BTreeMap::new() }
     }
 
     pub fn prove_inclusion(
@@ -95,16 +100,31 @@ impl<'a> NodeReader<'a> {
         if index.is_multiple_of(2) && index + 1 == self.size >> level {
             return Ok(self.subtree_roots[index.count_ones() as usize]);
         }
+        let missing_count = self.missing_prefix.get_size() >> level;
+        if index.is_multiple_of(2) && index + 1 == missing_count {
+            return Ok(self.missing_prefix.get_subtree_roots()[index.count_ones() as usize]);
+        }
+        if index < missing_count {
+            return Err(self.build_pruned_error());
+        }
         let tier = (1..).take_while(|tier| self.tree.get_level(*tier) <= level).count() as u8;
         let node_count = 1 << (self.tree.get_level(tier + 1) - level);
         let relative_level = usize::from(level - self.tree.get_level(tier));
         let tile = self.read_verified_tile(tier, index / node_count)?;
-        Ok(tile.levels[relative_level][(index % node_count) as usize])
+        Ok(tile.levels[relative_level]
+            [(index % node_count - (tile.missing_count >> relative_level)) as usize])
+    }
+
+    fn build_pruned_error(&self) -> LogError {
+        StoreError::Pruned(self.tree.segments.get_first_position()).into()
     }
 
     /// Returns the entry at `position`, which must exist, from its tile if its proof needs that too.
     pub fn read_entry(&mut self, position: Position) -> LogResult<Entry> {
         let (leaf_index, tile_size) = (position.0 - 1, 1 << self.tree.get_level(1));
+        if leaf_index < self.missing_prefix.get_size() {
+            return Err(self.build_pruned_error());
+        }
         if self.tree.get_recent_node(0, leaf_index).is_some() {
             return Ok(self.tree.segments.read_entries(position..=position, usize::MAX)?.remove(0));
         }
@@ -129,11 +149,12 @@ impl<'a> NodeReader<'a> {
         Ok(leaf_hashes)
     }
 
-    /// Returns the indexes of the existing nodes of a tile.
+    /// Returns the indexes of the existing nodes of a tile that are not in the missing prefix.
     fn get_node_indexes(&self, tier: u8, tile_index: u64) -> Range<u64> {
         let level = self.tree.get_level(tier);
         let height = self.tree.get_level(tier + 1) - level;
-        tile_index << height..((tile_index + 1) << height).min(self.size >> level)
+        let end = ((tile_index + 1) << height).min(self.size >> level);
+        (tile_index << height).max(self.missing_prefix.get_size() >> level).min(end)..end
     }
 
     /// Compares a tile with its parent or the frontier. While it differs, it is recomputed from ever
@@ -167,13 +188,31 @@ impl<'a> NodeReader<'a> {
         if tier == 0 {
             let positions = Position(start + 1)..=Position(end);
             let entries = self.tree.segments.read_entries(positions, usize::MAX)?;
-            return Ok(Tile::new(Entry::compute_leaf_hashes(&entries), entries));
+            return Ok(Tile::new(
+                MerkleFrontier::default(),
+                Entry::compute_leaf_hashes(&entries),
+                entries,
+            ));
         }
+        let level = self.tree.get_level(tier);
+        let missing_count = start - (tile_index << (self.tree.get_level(tier + 1) - level));
+        let missing_roots =
+            self.missing_prefix.get_subtree_roots().iter().skip(tile_index.count_ones() as usize);
+        let missing_roots =
+            missing_roots.take(missing_count.count_ones() as usize).copied().collect();
+        let frontier = MerkleFrontier::new(missing_count, missing_roots)
+            .map_err(|_| self.build_pruned_error())?;
         let (stored_nodes, mut nodes) =
             (self.tree.read_nodes(tier, start, end - start)?, Vec::new());
         for (index, stored_node) in (start..).zip(&stored_nodes) {
             nodes.push(match stored_node.filter(|_| tier <= source_tier) {
                 Some(node) => node,
+                None if tier == 2
+                    && Position(index << level) + 1 < self.tree.segments.get_first_position() =>
+                {
+                    (self.tree.segments.read_sealed_root(Position(index << level) + 1)?)
+                        .ok_or_else(|| self.build_pruned_error())?
+                }
                 None => self.read_tile(tier - 1, index, source_tier)?.frontier.compute_root(),
             });
         }
@@ -183,7 +222,7 @@ impl<'a> NodeReader<'a> {
         {
             tracing::debug!(tier, tile_index, %error, "cannot rewrite corrupt Merkle nodes");
         }
-        Ok(Tile::new(nodes, Vec::new()))
+        Ok(Tile::new(frontier, nodes, Vec::new()))
     }
 }
 

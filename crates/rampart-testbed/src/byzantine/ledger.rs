@@ -92,17 +92,24 @@ impl LyingLedger {
         }
         if self.plan.has_behaviour(Behaviour::FalseHistory) {
             match message {
-                LedgerMessage::Head(state) => inflate_certificate(&mut state.certificate),
+                LedgerMessage::Head(state) | LedgerMessage::SealingState(state) => {
+                    inflate_certificate(&mut state.certificate)
+                }
                 LedgerMessage::Entries { chunk, .. } if number.is_multiple_of(4) => {
                     chunk.state.resume_state.round = chunk.state.resume_state.round + 1;
                 }
                 // The last byte belongs to a body or a coin, so the entries stay well-formed.
-                LedgerMessage::Entries { chunk, .. } => flip_last_bit(&mut chunk.entries),
+                LedgerMessage::Entries { chunk, .. } | LedgerMessage::OldEntries { chunk, .. } => {
+                    flip_last_bit(&mut chunk.entries)
+                }
                 LedgerMessage::UnverifiedEntries { runs, .. } => {
                     runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries))
                 }
                 LedgerMessage::Transition(state) => state.certificate.quorum.signature.0[0] ^= 1,
-                LedgerMessage::DayProof { proof, .. } => flip_last_bit(proof),
+                LedgerMessage::DayProof { proof: payload, .. }
+                | LedgerMessage::Manifest { manifest: payload, .. }
+                | LedgerMessage::SnapshotChunk { bytes: payload, .. }
+                | LedgerMessage::StripeTable { table: payload, .. } => flip_last_bit(payload),
                 _ => {}
             }
         }

@@ -168,6 +168,11 @@ impl Simulation {
             if !changes.iter().all(|it| matches!(reader.read_transition(it), Ok(Some(_)))) {
                 return Ok(Some(format!("server {server} stores the whole chain")));
             }
+            if reader.get_first_position() > Position(1) {
+                return Ok(Some(format!(
+                    "server {server} fetches the segments before its snapshot"
+                )));
+            }
             if !self.checker.check_stored_log(server, &reader)? {
                 return Ok(Some(format!("server {server} repairs its log")));
             }

@@ -5,7 +5,7 @@ use super::switches::RETRY_ROUND_COUNT;
 use super::{Scenario, Simulation};
 use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::sealing::ShardStore;
-use rampart_storage::DirectoryStore;
+use rampart_storage::{DirectoryStore, LogReader};
 use rampart_types::fragments::VerifiedFragments;
 use rampart_types::{Entry, Position, Record, ServerIndex, ServerSet};
 use std::{ops::Range, sync::Arc};
@@ -86,6 +86,11 @@ impl Simulation {
             }
         }
         segments
+    }
+
+    /// Returns the log of a running server.
+    pub fn get_log_reader(&self, server: ServerIndex) -> Option<&LogReader> {
+        self.servers[server.as_usize()].process.as_ref().map(|process| &process.log_reader)
     }
 
     /// Returns the shards and stripe tables on the disk of `server`.

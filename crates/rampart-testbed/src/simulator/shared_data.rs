@@ -130,6 +130,13 @@ impl LogPrefix {
 }
 
 impl LedgerStore for LogPrefix {
+    fn install_base(
+        &mut self,
+        _: &rampart_core::ledger::snapshot::LogBase,
+    ) -> Result<(), StoreError> {
+        unreachable!("a log without history stores downloads no snapshot")
+    }
+
     fn get_history_stores(&self) -> Option<rampart_core::ledger::sealing::HistoryStores> {
         None
     }

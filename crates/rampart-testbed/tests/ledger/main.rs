@@ -17,5 +17,6 @@ mod network;
 mod repair;
 mod replay_keys;
 mod serving;
+mod snapshots;
 mod withheld_bodies;
 mod zeroed_sectors;

@@ -299,6 +299,7 @@ impl Network {
                 if let Some(previous) = process.served_blocks.last() {
                     let previous_size = previous.block.state.certificate.checkpoint.log_size;
                     let log_size = served.block.state.certificate.checkpoint.log_size;
+                    let previous_size = previous_size.max(process.log.get_first_position() - 1);
                     assert_eq!(previous_size + served.block.entries.len() as u64, log_size);
                 }
                 process.served_blocks.push(served);

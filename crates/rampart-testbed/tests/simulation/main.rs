@@ -12,6 +12,7 @@ mod followers;
 mod forks;
 mod freshness;
 mod heavy_histories;
+mod joining;
 mod latency_limits;
 mod lies;
 mod log_damage;

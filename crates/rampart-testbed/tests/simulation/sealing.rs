@@ -6,13 +6,13 @@ use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, Violation, run
 use rampart_types::{Committee, Position, ServerIndex};
 use rayon::prelude::*;
 
-fn create_sealing_scenario(server_count: usize) -> Scenario {
+pub fn create_sealing_scenario(server_count: usize) -> Scenario {
     let mut scenario = create_scenario(server_count).with_segments(server_count as u64 * 1024, 8);
     scenario.load.events_per_second = 80.0;
     scenario
 }
 
-fn wait_for_seals(simulation: &mut Simulation, count: u64) -> TestResult {
+pub fn wait_for_seals(simulation: &mut Simulation, count: u64) -> TestResult {
     Ok(simulation.run_until("the segments are sealed", |it| it.get_sealed_count() >= count)?)
 }
 
@@ -134,5 +134,25 @@ fn a_server_that_has_computed_another_seal_halts() -> TestResult {
         }
         result => panic!("{result:?}"),
     }
+    Ok(())
+}
+
+#[test]
+fn a_dormant_federation_encodes_nothing_until_its_first_control_event() -> TestResult {
+    let mut scenario = create_scenario(4);
+    scenario.parameters.round_payload_bytes = 1 << 20;
+    scenario.load.events_per_second = 2000.0;
+    let stripe_end = Position(scenario.parameters.stripe_entry_count);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation
+        .run_until("a stripe is complete", |it| get_view(it, 0).get_served_size() > stripe_end)?;
+    run_rounds(&mut simulation, 30)?;
+    assert!(simulation.get_checker().get_control_state().is_dormant());
+    assert_eq!(count_files(&simulation, 0, "shard-"), 0);
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    simulation.run_until("the stripe is encoded", |it| {
+        get_view(it, 0).ledger.sealing.encoded_size >= stripe_end
+    })?;
+    assert_eq!(count_files(&simulation, 0, "shard-"), 1);
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Error replies and their stable codes.
 
-use crate::EventId;
+use crate::{EventId, Position};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -52,6 +52,7 @@ define_error_codes! {
     RequestTimeout = 11, "request_timeout", 408, "the request body did not arrive in time";
     StorageError = 12, "storage_error", 503, "this server cannot read the data from its disk";
     Unauthorized = 13, "unauthorized", 400, "the account may sign no control event";
+    HistoryPruned = 14, "history_pruned", 503, "the answer depends on entries that this server does not store";
     BodyWithheld = 15, "body_withheld", 451, "the event is saved, but this server withholds its body";
 }
 
@@ -108,12 +109,15 @@ pub struct ErrorReply {
     /// The refused event, if the request held a well-formed one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<EventId>,
+    /// The first position that the server stores and searches, if the answer depends on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_indexed_position: Option<Position>,
 }
 
 impl ErrorReply {
     /// Returns an error that names no event.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), id: None }
+        Self { code, message: message.to_string(), id: None, first_indexed_position: None }
     }
 }
 

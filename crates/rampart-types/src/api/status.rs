@@ -100,6 +100,21 @@ pub struct HistoryStatus {
     pub sealed_position: Position,
     /// The position up to which this server has computed its shard.
     pub encoded_position: Position,
+    /// The first position whose entry this server stores and finds by its ID.
+    pub first_indexed_position: Position,
+    /// The last position whose stripe table this server has yet to fetch, or 0.
+    pub missing_table_position: Position,
+    /// The snapshot that is being downloaded.
+    pub snapshot: Option<SnapshotDownload>,
+}
+
+/// The progress of a download of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotDownload {
+    /// The last position that the snapshot covers.
+    pub position: Position,
+    pub chunk_count: usize,
+    pub stored_chunk_count: usize,
 }
 
 /// The file system of the data directory.

@@ -61,6 +61,12 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         report.recomputed_day_count,
         report.log_root
     );
+    if report.first_position.0 > 1 {
+        text += &format!(
+            "\n  start         position {}, after a sealed snapshot",
+            report.first_position
+        );
+    }
     if report.dropped_body_count > 0 {
         text +=
             &format!("\n  dropped       {} bodies of rejected events", report.dropped_body_count);

@@ -46,8 +46,12 @@ async fn watch_catch_up(server: &ServerClient) -> Result<Labelled<Status>> {
             bail!("{} has halted: {}", server.get_url(), reason.escape_debug());
         }
         let position = label.committed_position;
-        progress_bar.set_length(body.catch_up_target.unwrap_or_default().max(position).0);
-        progress_bar.set_position(position.0);
+        let (completed_count, total_count) = match body.history.snapshot {
+            Some(snapshot) => (snapshot.stored_chunk_count as u64, snapshot.chunk_count as u64),
+            None => (position.0, body.catch_up_target.unwrap_or_default().max(position).0),
+        };
+        progress_bar.set_length(total_count);
+        progress_bar.set_position(completed_count);
         let state = body.causes.first().map_or(label.state.as_str(), |cause| cause.code.as_str());
         let (verified_day, day) = (body.verified_day, label.day);
         progress_bar.set_message(format!("{state}, {verified_day}/{day} days verified"));
@@ -61,7 +65,7 @@ fn describe_cause(cause: &Cause) -> String {
 
 /// The server's strings are escaped, so that it cannot send control sequences to the terminal.
 fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> String {
-    let Status { peers, day_progress: progress, submit_latency_ms: latency, .. } = status;
+    let Status { history, peers, day_progress: progress, submit_latency_ms: latency, .. } = status;
     let to_percent = |done, total: u64| (100.0 * done as f64 / total.max(1) as f64).min(100.0);
     let chain_percent = to_percent(progress.completed_iterations, progress.day_iterations);
     let clock_percent = to_percent(progress.elapsed_ms, progress.day_min_duration_ms);
@@ -78,6 +82,14 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
         (
             "day",
             Some(format!("{} (chain {chain_percent:.0}%, clock {clock_percent:.0}%)", label.day)),
+        ),
+        (
+            "sealed position",
+            Some(history.sealed_position).filter(|it| it.0 > 0).map(|it| it.to_string()),
+        ),
+        (
+            "first position",
+            Some(history.first_indexed_position).filter(|it| it.0 > 1).map(|it| it.to_string()),
         ),
         ("verified day", Some(status.verified_day.to_string())),
         ("round", status.server_index.map(|_| status.round.to_string())),

@@ -8,6 +8,7 @@ use super::ControlState;
 use crate::ledger::day::RecordWriter;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::ignore_corruption;
+use crate::ledger::snapshot::Snapshot;
 use crate::ledger::{
     CertifiedBlock, DayRecordKey, HaltReason, LedgerOutput, LedgerStore, StoreError,
 };
@@ -60,8 +61,27 @@ impl ControlTracker {
             .find(|it| head.as_ref().is_none_or(|head| it.is_certified_by(head)))
             .cloned();
         copies.retain(|copy| copy.position <= log_size);
+        if let Some(stores) = store.get_history_stores()
+            && stores.log.get_first_position() > Position(1)
+            && certified_state.is_none()
+        {
+            copies.retain(|copy| copy.position + 1 >= stores.log.get_first_position());
+            if let Some(Snapshot { manifest, state }) =
+                stores.iter_base_snapshots()?.next_back().transpose()?
+            {
+                copies.push(StateCopy {
+                    position: manifest.get_log_size(),
+                    state: state.control_state,
+                    slot: 1,
+                });
+            }
+        }
         copies.sort_by_key(|copy| copy.position);
-        let mut current = copies.pop().expect("the state of the empty log is retained");
+        let mut current = copies.pop().ok_or_else(|| {
+            StoreError::Io(
+                "the control state and all snapshots are damaged; start with an empty data/".into(),
+            )
+        })?;
         let (last_copy_position, is_restored) = (current.position, certified_state.is_some());
         if let Some(state) = certified_state {
             (current.position, current.state) = (log_size, state);
@@ -81,6 +101,12 @@ impl ControlTracker {
     /// Returns the state at the end of the stored log, or `None` until it is restored.
     pub fn get_state(&self) -> Option<&Arc<ControlState>> {
         self.is_restored.then_some(&self.current.state)
+    }
+
+    /// Continues from the certified `state` of a snapshot that ends at `position`.
+    pub fn restart_from(&mut self, position: Position, state: Arc<ControlState>) {
+        (self.current.position, self.current.state) = (position, state);
+        (self.is_restored, self.older_copies) = (true, Vec::new());
     }
 
     /// Applies one chunk of stored entries, unless the state is restored.

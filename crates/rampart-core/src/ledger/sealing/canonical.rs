@@ -6,11 +6,11 @@ use rampart_types::{Entry, Position};
 /// The entry at this position lacks a body that its stripe must have.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the body of the entry at position {0} is missing")]
-pub(super) struct MissingBody(pub Position);
+pub(in crate::ledger) struct MissingBody(pub Position);
 
 /// Appends the canonical form of `entry`, which follows the log of `control_state`, to `buffer`. It is
 /// a stub exactly if the federation drops its body.
-pub(super) fn encode_canonical_entry(
+pub(in crate::ledger) fn encode_canonical_entry(
     entry: &Entry,
     control_state: &ControlState,
     buffer: &mut Vec<u8>,

@@ -7,14 +7,18 @@ mod sealer;
 mod shard_store;
 mod worker;
 
+pub(super) use canonical::encode_canonical_entry;
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
 pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
+pub(super) use worker::Goal;
+pub use worker::KEPT_SNAPSHOT_COUNT;
 
 use super::StoreError;
-use super::snapshot::SnapshotStore;
+use super::snapshot::{BaseError, LogBase, Snapshot, SnapshotManifest, SnapshotStore};
 use bytes::Bytes;
-use rampart_types::{Digest, Position, Seal};
+use rampart_types::merkle::MerkleFrontier;
+use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
 /// The synced part of the log, for any thread. [`super::LedgerStore`] describes the reads.
@@ -25,6 +29,46 @@ pub trait SharedLog: Send + Sync {
     /// Returns the latest recorded seal of the segment with `position`. The recorded seals lag
     /// behind the control state while the encoding does.
     fn find_seal(&self, position: Position) -> Option<Seal>;
+
+    /// Returns the seal with `digest`, if it is one of the newest [`KEPT_SNAPSHOT_COUNT`].
+    fn find_recent_seal(&self, digest: &Digest) -> Option<Seal>;
+
+    /// Returns the first stored position, which starts a segment.
+    fn get_first_position(&self) -> Position;
+
+    /// Returns the last position whose stripe root is not stored, or 0.
+    fn get_missing_table_size(&self) -> Position;
+
+    /// Loads the sealed and stored snapshot of `manifest` for [`super::LedgerStore::install_base`].
+    fn prepare_base(&self, manifest: &SnapshotManifest) -> Result<LogBase, BaseError>;
+
+    /// Adds the stripe roots of a sealed table, if it ends at [`Self::get_missing_table_size`].
+    fn prepend_table(&self, table: &StripeTable) -> Result<(), StoreError>;
+
+    /// Returns whether the log should grow by the segment before its first position.
+    fn has_room_for_segment(&self) -> bool;
+
+    /// Returns the unverified entries of `positions` up to the first missing one, from the segment
+    /// that starts at `segment_start` and precedes the log.
+    fn read_old_entries(
+        &self,
+        segment_start: Position,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Vec<Entry>, StoreError>;
+
+    /// Adds verified entries with their leaf hashes, and a state, to such a segment, without a sync.
+    /// The ledger later requests the bodies of `withheld_positions` (E2).
+    fn write_old_entries(
+        &self,
+        segment_start: Position,
+        entries: (&[Entry], &[Digest]),
+        withheld_positions: &[Position],
+        state: Option<&CertifiedState>,
+    ) -> Result<(), StoreError>;
+
+    /// Durably makes such a segment the first of the log, if it ends before the first position. All
+    /// its entries must be verified, and its table prepended.
+    fn attach_segment(&self, seal: &Seal) -> Result<(), StoreError>;
 
     fn get_log_size(&self) -> Position;
 
@@ -43,4 +87,35 @@ pub struct HistoryStores {
     pub log: Arc<dyn SharedLog>,
     pub snapshots: SnapshotStore,
     pub shards: ShardStore,
+}
+
+impl HistoryStores {
+    /// Returns whether the synced log is known to start with that of `frontier`.
+    pub(super) fn is_log_prefix(&self, frontier: &MerkleFrontier) -> Result<bool, StoreError> {
+        let size = Position(frontier.get_size());
+        let is_stored =
+            (self.log.get_first_position() - 1..=self.log.get_log_size()).contains(&size);
+        Ok(is_stored && self.log.read_root(size)? == frontier.compute_root())
+    }
+
+    /// Returns the snapshot of a segment if it is intact, and the stored log continues it.
+    pub(super) fn read_base_snapshot(
+        &self,
+        segment_index: u64,
+    ) -> Result<Option<Snapshot>, StoreError> {
+        match self.snapshots.read_manifest(segment_index)? {
+            Some(manifest) if self.is_log_prefix(&manifest.frontier)? => {
+                Ok(self.snapshots.read_snapshot(manifest)?)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Iterates over all such snapshots, the oldest first.
+    pub fn iter_base_snapshots(
+        &self,
+    ) -> Result<impl DoubleEndedIterator<Item = Result<Snapshot, StoreError>>, StoreError> {
+        let indexes = self.snapshots.list_snapshots()?.into_iter();
+        Ok(indexes.filter_map(|index| self.read_base_snapshot(index).transpose()))
+    }
 }

@@ -65,6 +65,32 @@ impl ShardStore {
         }))
     }
 
+    /// Returns the table of a certified `seal`.
+    pub fn read_sealed_table(&self, seal: &Seal) -> io::Result<Option<StoredTable>> {
+        Ok(self.read_table(seal.segment_index, seal.generation)?.filter(|it| it.seal == *seal))
+    }
+
+    /// Reads the shard of `stored` from the device, and returns whether it is correct and has `indexes`.
+    pub fn has_intact_shard(&self, stored: &StoredTable, indexes: &[u16]) -> io::Result<bool> {
+        let has_indexes =
+            |shard: &ShardReader| indexes.iter().all(|it| shard.indexes.binary_search(it).is_ok());
+        self.open_shard(stored)?.filter(has_indexes).map_or(Ok(false), |shard| shard.verify_shard())
+    }
+
+    /// Starts a shard with `indexes`, and with those of the stored one, to which this server may have attested.
+    pub fn extend_shard(
+        &self,
+        segment_index: u64,
+        generation: Position,
+        indexes: &[u16],
+    ) -> io::Result<ShardWriter> {
+        let mut all_indexes = self.read_indexes(segment_index, generation)?.unwrap_or_default();
+        all_indexes.extend(indexes);
+        all_indexes.sort_unstable();
+        all_indexes.dedup();
+        self.create_shard(segment_index, generation, all_indexes)
+    }
+
     /// Durably stores a table, which must have the digest in its seal.
     pub fn write_table(&self, stored: &StoredTable) -> io::Result<()> {
         self.tables.write_value(

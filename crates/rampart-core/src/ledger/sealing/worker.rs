@@ -7,12 +7,11 @@ use crate::ledger::StoreError;
 use crate::ledger::control::ControlState;
 use crate::ledger::snapshot::{SnapshotBuilder, SnapshotList};
 use bytes::Bytes;
-use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
-pub(in crate::ledger) const KEPT_SNAPSHOT_COUNT: u64 = 16;
+pub const KEPT_SNAPSHOT_COUNT: u64 = 16;
 /// The limit on encoded segments that are not sealed. It bounds the snapshots while sealing stalls.
 const MAX_UNSEALED_COUNT: u64 = 16;
 /// The entry bytes that one step reads.
@@ -35,13 +34,15 @@ pub(super) enum SealingError {
         "the shard, table or snapshot of segment {0} is damaged or outdated, and is computed again"
     )]
     Damaged(u64),
+    #[error("no intact snapshot precedes the stored entries")]
+    NoSnapshot,
     #[error("the certified seal of segment {0} differs from the one that this server has computed")]
     Mismatch(u64),
 }
 
 /// The certified state that a step works toward.
 #[derive(Clone)]
-pub(super) struct Goal {
+pub(in crate::ledger) struct Goal {
     pub control_state: Arc<ControlState>,
     /// `None` for a server that has no keys.
     pub member_id: Option<MemberId>,
@@ -112,9 +113,10 @@ impl SealingWorker {
 
     /// Returns whether [`Self::transfer_data`] has work.
     pub fn is_transfer_due(&self, goal: &Goal) -> bool {
-        let Some(progress) = &self.progress else {
-            return self.stores.log.get_log_size().0
-                >= self.federation.get_parameters().stripe_entry_count;
+        let Some(progress) = self.progress.as_ref().filter(|it| self.is_continued(it)) else {
+            let (log, parameters) = (&self.stores.log, self.federation.get_parameters());
+            return log.get_log_size()
+                >= log.get_first_position().max(Position(parameters.stripe_entry_count));
         };
         let snapshot = &progress.encoder.snapshot;
         progress.output.is_some()
@@ -124,10 +126,18 @@ impl SealingWorker {
             || self.is_read_due(progress, goal)
     }
 
+    /// Returns whether the next entry is stored. An installed snapshot can have skipped it.
+    fn is_continued(&self, progress: &Progress) -> bool {
+        progress.encoder.get_log_size() + 1 >= self.stores.log.get_first_position()
+    }
+
+    /// The log starts only after a sealed segment, whose seal may follow the stored entries.
     fn is_check_due(&self, progress: &Progress, goal: &Goal) -> bool {
         let (number, index) =
             (goal.control_state.get_configuration().number, goal.get_sealed_count());
         index < progress.encoder.snapshot.get_segment_index()
+            && goal.control_state.get_seals().get_sealed_size() + 1
+                >= self.stores.log.get_first_position()
             && self.checked_segment != Some((number, index))
     }
 
@@ -162,7 +172,7 @@ impl SealingWorker {
 
     /// Stores the last output, checks the first unsealed segment, and reads the next input.
     pub fn transfer_data(&mut self, goal: &Goal) -> Result<(), SealingError> {
-        let mut progress = match self.progress.take() {
+        let mut progress = match self.progress.take().filter(|it| self.is_continued(it)) {
             Some(progress) => progress,
             None => self.restore_progress()?,
         };
@@ -178,9 +188,10 @@ impl SealingWorker {
             self.progress = Some(progress);
             return Ok(());
         }
-        if !std::mem::replace(&mut progress.has_started_segment, true) {
-            progress.shard =
-                self.create_shard(progress.encoder.snapshot.get_segment_index(), goal)?;
+        let (index, indexes) =
+            (progress.encoder.snapshot.get_segment_index(), goal.get_fragment_indexes());
+        if !std::mem::replace(&mut progress.has_started_segment, true) && !indexes.is_empty() {
+            progress.shard = Some(self.stores.shards.extend_shard(index, Position(0), indexes)?);
         }
         let Progress { encoder, input, .. } = self.progress.insert(progress);
         let positions = encoder.get_log_size() + 1..=encoder.get_stripe_end();
@@ -188,14 +199,8 @@ impl SealingWorker {
         Ok(())
     }
 
-    /// Returns whether the synced log starts with that of `frontier`.
-    fn is_log_prefix(&self, frontier: &MerkleFrontier) -> Result<bool, StoreError> {
-        let (log, size) = (&self.stores.log, Position(frontier.get_size()));
-        Ok(size <= log.get_log_size() && log.read_root(size)? == frontier.compute_root())
-    }
-
     fn is_table_of_log(&self, stored: &StoredTable) -> Result<bool, StoreError> {
-        self.is_log_prefix(
+        self.stores.is_log_prefix(
             &stored.table.compute_frontier(self.federation.get_parameters().stripe_entry_count),
         )
     }
@@ -206,33 +211,21 @@ impl SealingWorker {
         for index in
             snapshots.list_snapshots()?.range(..self.damaged_index.unwrap_or(u64::MAX)).rev()
         {
-            if let Some(manifest) = snapshots.read_manifest(*index)?
-                && self.is_log_prefix(&manifest.frontier)?
-                && let Some(state) = snapshots.read_state(&manifest)?
-                && let Some(seals) =
-                    snapshots.read_rows((&manifest, &state), SnapshotList::Seals)?
+            if let Some(stored) = self.stores.read_base_snapshot(*index)?
+                && let Some(seals) = snapshots.read_rows(&stored, SnapshotList::Seals)?
             {
                 self.stores.log.record_seals(&seals);
-                snapshot = Some((manifest, state));
+                snapshot = Some(stored);
                 break;
             }
         }
         self.damaged_index = None;
+        if snapshot.is_none() && self.stores.log.get_first_position() > Position(1) {
+            return Err(SealingError::NoSnapshot);
+        }
         let builder = SnapshotBuilder::new(&self.federation, snapshot);
         let encoder = SegmentEncoder::new(self.federation.get_parameters(), builder);
         Ok(Progress { encoder, shard: None, has_started_segment: false, input: None, output: None })
-    }
-
-    /// Keeps the indexes of a stored shard, to which this server may have attested.
-    fn create_shard(&self, segment_index: u64, goal: &Goal) -> io::Result<Option<ShardWriter>> {
-        let (shards, generation) = (&self.stores.shards, Position(0));
-        let mut indexes = shards.read_indexes(segment_index, generation)?.unwrap_or_default();
-        indexes.extend(goal.get_fragment_indexes());
-        indexes.sort_unstable();
-        indexes.dedup();
-        (!indexes.is_empty())
-            .then(|| shards.create_shard(segment_index, generation, indexes))
-            .transpose()
     }
 
     /// Writes the manifest last, so a restart repeats a segment until all of it is durable.
@@ -246,7 +239,7 @@ impl SealingWorker {
         };
         progress.shard.as_mut().map(|shard| shard.append_stripe(&fragments)).transpose()?;
         let Some((table, manifest)) = segment else { return Ok(()) };
-        if !self.is_log_prefix(&manifest.frontier)? {
+        if !self.stores.is_log_prefix(&manifest.frontier)? {
             return Err(SealingError::WrongRoot(manifest.segment_index));
         }
         progress.shard.take().map(ShardWriter::commit_shard).transpose()?;
@@ -293,10 +286,8 @@ impl SealingWorker {
             && self.is_table_of_log(&stored)?
             && let Some(manifest) = snapshots.read_manifest(index)?
             && manifest.compute_digest() == stored.seal.manifest_digest
-            && snapshots.read_state(&manifest)?.is_some()
-            && let Some(shard) = shards.open_shard(&stored)?
-            && fragment_indexes.iter().all(|it| shard.get_indexes().binary_search(it).is_ok())
-            && shard.verify_shard()?
+            && snapshots.read_snapshot(manifest)?.is_some()
+            && shards.has_intact_shard(&stored, fragment_indexes)?
         {
             return Ok(Some(stored.seal));
         }

@@ -1,7 +1,7 @@
 //! Computes snapshots from the entries alone, apart from execution.
 
 use super::manifest::{ListChunk, compute_chunk_bytes};
-use super::{Registration, SnapshotList, SnapshotManifest, SnapshotState};
+use super::{Registration, Snapshot, SnapshotList, SnapshotManifest, SnapshotState};
 use crate::ledger::control::ControlState;
 use crate::ledger::replay_set::ReplayKey;
 use borsh::BorshSerialize;
@@ -24,12 +24,9 @@ pub(in crate::ledger) struct SnapshotBuilder {
 
 impl SnapshotBuilder {
     /// Continues after `snapshot`, or else starts at genesis.
-    pub fn new(
-        federation: &Federation,
-        snapshot: Option<(SnapshotManifest, SnapshotState)>,
-    ) -> Self {
+    pub fn new(federation: &Federation, snapshot: Option<Snapshot>) -> Self {
         let (manifest, state) = match snapshot {
-            Some((it, state)) => {
+            Some(Snapshot { manifest: it, state }) => {
                 (SnapshotManifest { segment_index: it.segment_index + 1, ..it }, state)
             }
             None => {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 const MAX_CHUNK_BYTES: u64 = 512 << 10;
 
 /// Returns the size at which a chunk is complete. Small segments have small chunks.
-pub(super) fn compute_chunk_bytes(parameters: &Parameters) -> usize {
+pub(in crate::ledger) fn compute_chunk_bytes(parameters: &Parameters) -> usize {
     MAX_CHUNK_BYTES.min(parameters.segment_bytes / 4) as usize
 }
 
@@ -88,6 +88,12 @@ pub struct SnapshotManifest {
     pub(super) lists: [Vec<ListChunk>; LIST_COUNT],
     /// The parts of the encoded [`SnapshotState`].
     pub(super) state_chunks: Vec<Digest>,
+}
+
+/// A manifest with its decoded state. The lists stay in their chunks.
+pub struct Snapshot {
+    pub manifest: SnapshotManifest,
+    pub state: SnapshotState,
 }
 
 impl SnapshotManifest {

@@ -1,6 +1,6 @@
 //! The stored snapshots: `snapshot-SEGMENT` is a manifest, and `chunk-HASH` is shared by all that name it.
 
-use super::{SnapshotList, SnapshotManifest, SnapshotState};
+use super::{Snapshot, SnapshotList, SnapshotManifest};
 use crate::ledger::ObjectStore;
 use borsh::BorshDeserialize;
 use rampart_types::Digest;
@@ -50,16 +50,18 @@ impl SnapshotStore {
         self.0.write_object(&format_chunk_name(digest), bytes)
     }
 
-    pub fn read_state(&self, manifest: &SnapshotManifest) -> io::Result<Option<SnapshotState>> {
+    /// Reads the state of `manifest`.
+    pub fn read_snapshot(&self, manifest: SnapshotManifest) -> io::Result<Option<Snapshot>> {
         let chunks = manifest.state_chunks.iter().map(|digest| self.read_chunk(digest));
         let chunks: Option<Vec<_>> = chunks.collect::<io::Result<_>>()?;
-        Ok(chunks.and_then(|chunks| borsh::from_slice(&chunks.concat()).ok()))
+        let state = chunks.and_then(|chunks| borsh::from_slice(&chunks.concat()).ok());
+        Ok(state.map(|state| Snapshot { manifest, state }))
     }
 
     /// Passes the rows of each chunk of `list` to `visit`, and returns whether all were intact.
     pub fn visit_rows<T: BorshDeserialize>(
         &self,
-        (manifest, state): (&SnapshotManifest, &SnapshotState),
+        Snapshot { manifest, state }: &Snapshot,
         list: SnapshotList,
         mut visit: impl FnMut(Vec<T>) -> io::Result<()>,
     ) -> io::Result<bool> {
@@ -78,7 +80,7 @@ impl SnapshotStore {
     /// Returns all rows of `list`.
     pub fn read_rows<T: BorshDeserialize>(
         &self,
-        snapshot: (&SnapshotManifest, &SnapshotState),
+        snapshot: &Snapshot,
         list: SnapshotList,
     ) -> io::Result<Option<Vec<T>>> {
         let mut all_rows = Vec::new();

@@ -2,14 +2,14 @@
 
 use super::chunk::{CertificateCheck, VerifiedCertificates};
 use super::download::Download;
-use super::{ChunkJob, ChunkResult, EntryReply, Sources};
+use super::{ChunkJob, ChunkResult, EntryReply, ReplyError, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig, StoreError};
 use crate::protocol::{DataRequest, LedgerReport, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::{
-    CertifiedState, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
+    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
 };
 use std::collections::BTreeMap;
 
@@ -107,6 +107,21 @@ impl CatchUp {
                 Err(error) => sources.exclude_peer(sender, &error, effects),
             }
         }
+    }
+
+    /// Returns the checkpoint that the log must reach, unless the download ends at an anchor first.
+    pub fn get_target(&self) -> Option<Checkpoint> {
+        self.target.as_ref().filter(|_| self.anchor.is_none()).map(|target| target.checkpoint)
+    }
+
+    /// Checks that a quorum of this epoch has certified a peer's `state`.
+    pub fn verify_state(&mut self, state: &mut CertifiedState) -> Result<(), ReplyError> {
+        self.verified_certificates.verify_state(state)
+    }
+
+    /// Makes the next requests follow [`Log::read_download_frontier`].
+    pub fn restart_download(&mut self) {
+        self.download = None;
     }
 
     /// Forgets the target and the download.
@@ -295,7 +310,7 @@ impl CatchUp {
                 sources.open_window(effects.now);
                 none.insert(Download::new(
                     &self.config,
-                    log.read_stored_frontier()?,
+                    log.read_download_frontier()?,
                     self.mean_entry_bytes,
                 ))
             }

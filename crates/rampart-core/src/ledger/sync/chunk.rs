@@ -117,6 +117,13 @@ pub(in crate::ledger) struct DecodedChunk {
 
 impl ChunkJob {
     pub fn run(self, context: &Context) -> ChunkResult {
+        let (chain, inner) = (self.chain.clone(), context.verifier.clone());
+        let verifier = std::sync::Arc::new(rampart_types::ChainVerifier {
+            chain,
+            inner,
+            accepts_retired_keys: true,
+        });
+        let context = &Context { verifier, ..context.clone() };
         let Self { sender, range, chunk, is_anchored, certificate_check, .. } = self;
         let result =
             decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {

@@ -3,6 +3,7 @@
 use crate::ledger::chain::read_transition;
 use crate::ledger::effects::Effects;
 use crate::ledger::fork_detector::{prove_difference, prove_prefix};
+use crate::ledger::joining::read_history_reply;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{DayRecordKey, LedgerConfig, ServedLog, StoreError};
 use crate::protocol::{
@@ -67,7 +68,10 @@ fn read_reply(
     let has_reached_epoch = head.commit_index >= epoch.get_start_index();
     Ok(match request {
         // A resume may have voided these. The requester checks entries against its own log.
-        DataRequest::Head | DataRequest::DayProof(_) | DataRequest::Transition(_)
+        DataRequest::Head
+        | DataRequest::SealingState
+        | DataRequest::DayProof(_)
+        | DataRequest::Transition(_)
             if !has_reached_epoch =>
         {
             None
@@ -84,6 +88,18 @@ fn read_reply(
         DataRequest::Transition(number) => {
             read_transition(log, number)?.map(|it| LedgerMessage::Transition(Box::new(it)))
         }
+        DataRequest::SealingState => {
+            state.map(|state| LedgerMessage::SealingState(Box::new(state)))
+        }
+        DataRequest::OldEntries(range) => read_chunk(log, head, epoch, range, chunk_bytes)?
+            .map(|chunk| LedgerMessage::OldEntries { range, chunk: Box::new(chunk) }),
+        DataRequest::Manifest(_)
+        | DataRequest::SnapshotChunk(_)
+        | DataRequest::StripeTable { .. } => log
+            .get_history_stores()
+            .map(|stores| read_history_reply(&stores, request))
+            .transpose()?
+            .flatten(),
         DataRequest::DayProof(day) if day >= head.day => None,
         DataRequest::DayProof(day) => (log.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),

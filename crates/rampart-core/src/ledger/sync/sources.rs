@@ -28,16 +28,23 @@ const FOLLOWER_HEDGE_DELAY: Duration = Duration::from_millis(300);
 enum RequestClass {
     Download,
     DayProof,
+    /// The search for a snapshot, and what precedes the stored log.
+    History,
 }
 
 impl RequestClass {
-    const ALL: [Self; 2] = [Self::Download, Self::DayProof];
+    const ALL: [Self; 3] = [Self::Download, Self::DayProof, Self::History];
 
     fn classify(request: DataRequest) -> Self {
         match request {
-            DataRequest::Head | DataRequest::Entries(_) | DataRequest::UnverifiedEntries(_) => {
-                Self::Download
-            }
+            DataRequest::SealingState
+            | DataRequest::Manifest(_)
+            | DataRequest::StripeTable { .. }
+            | DataRequest::OldEntries(_) => Self::History,
+            DataRequest::SnapshotChunk(_)
+            | DataRequest::Head
+            | DataRequest::Entries(_)
+            | DataRequest::UnverifiedEntries(_) => Self::Download,
             DataRequest::DayProof(_) | DataRequest::Transition(_) => Self::DayProof,
         }
     }
@@ -56,9 +63,9 @@ pub(in crate::ledger) struct Sources {
     source_count: usize,
     max_faulty_count: usize,
     /// By [`RequestClass`].
-    trackers: [RequestTracker<DataRequest>; 2],
+    trackers: [RequestTracker<DataRequest>; 3],
     /// The requests of the current poll by class.
-    needed: [BTreeSet<DataRequest>; 2],
+    needed: [BTreeSet<DataRequest>; 3],
     reply_delays: ReplyDelays,
     /// Whether replies take longer than a period, so that the window holds too few of them.
     are_replies_slow: bool,
@@ -86,7 +93,7 @@ impl Sources {
             peers: PeerTable::new(committee),
             source_count: committee.get_size(),
             max_faulty_count: committee.get_max_faulty(),
-            trackers: [seed, seed ^ 1].map(|seed| RequestTracker::new(committee, seed)),
+            trackers: [seed, seed ^ 1, seed ^ 2].map(|seed| RequestTracker::new(committee, seed)),
             needed: Default::default(),
             reply_delays: ReplyDelays::default(),
             are_replies_slow: false,
@@ -189,6 +196,11 @@ impl Sources {
         self.trackers[RequestClass::Download as usize].record_failure(peer);
     }
 
+    /// Like [`Self::record_failure`], for the requests of snapshots and older history.
+    pub fn record_history_failure(&mut self, peer: ServerIndex) {
+        self.trackers[RequestClass::History as usize].record_failure(peer);
+    }
+
     /// Stops asking `peer`, whose reply contradicts a certificate.
     pub fn exclude_peer(
         &mut self,
@@ -225,7 +237,7 @@ impl Sources {
                 reply_duration: timeout / 4,
                 max_outstanding_count: match class {
                     RequestClass::Download => self.compute_request_limit(),
-                    RequestClass::DayProof => MIN_REQUEST_COUNT,
+                    RequestClass::DayProof | RequestClass::History => MIN_REQUEST_COUNT,
                 },
                 max_requests_per_source: match self.are_replies_slow {
                     true => self

@@ -329,7 +329,10 @@ fn count_samples(
     let ages = AccountAge::look_up_authors(handle, samples.iter().map(|it| &it.event), day);
     for (sample, age) in samples.iter().zip(ages) {
         let is_saved = sample.has_position
-            || !matches!(handle.get_log_reader().find_event(&sample.event), Ok(None));
+            || !matches!(
+                handle.get_log_reader().find_event(&sample.event),
+                Ok(None) | Err(rampart_core::ledger::StoreError::Pruned(_))
+            );
         sample.count_against(&mut quotas.lock(), (age, is_saved), ordered_at, read_clock());
     }
 }

@@ -1,12 +1,13 @@
 //! The stores of shards and snapshots beside the log (H1, N1).
 
 use super::LogStore;
+use crate::error::LogResult;
 use crate::{DirectoryStore, LogReader};
 use bytes::Bytes;
 use rampart_core::ledger::sealing::{HistoryStores, ShardStore, SharedLog};
-use rampart_core::ledger::snapshot::SnapshotStore;
+use rampart_core::ledger::snapshot::{BaseError, LogBase, SnapshotManifest};
 use rampart_core::ledger::{ObjectStore, StoreError};
-use rampart_types::{Digest, Position, Seal};
+use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
 impl LogStore {
@@ -15,15 +16,32 @@ impl LogStore {
         self.shard_store = Some(store);
     }
 
+    /// Continues after `base`. Readers keep the old tip until the next block is synced.
+    pub(super) fn restart_at(&mut self, base: &LogBase) -> LogResult<()> {
+        assert!(self.frozen_tip.is_none() && !self.has_unsynced_records, "the log is not synced");
+        self.tip = self.log.install_base(base)?;
+        self.flush_tip = self.tip.clone();
+        self.detached.restart_at(base.get_log_size() + 1);
+        self.segment = self.log.segments.open_segment(base.get_log_size() + 1)?;
+        self.evicted_offset = self.segment.get_file_length();
+        Ok(())
+    }
+
     pub(super) fn build_history_stores(&self) -> HistoryStores {
+        let mut stores = self.create_reader().build_history_stores();
+        stores.shards.shards = self.shard_store.clone().unwrap_or(stores.shards.shards);
+        stores
+    }
+}
+
+impl LogReader {
+    /// Returns the stores of the data directory. [`LogStore::set_shard_store`] does not affect them.
+    pub(crate) fn build_history_stores(&self) -> HistoryStores {
         let directory = Arc::new(DirectoryStore(self.log.disk.clone()));
         HistoryStores {
-            log: Arc::new(self.create_reader()),
-            snapshots: SnapshotStore(directory.clone()),
-            shards: ShardStore {
-                shards: self.shard_store.clone().unwrap_or(directory.clone()),
-                tables: directory,
-            },
+            log: Arc::new(self.clone()),
+            snapshots: self.log.get_snapshot_store(),
+            shards: ShardStore { shards: directory.clone(), tables: directory },
         }
     }
 }
@@ -35,6 +53,59 @@ impl SharedLog for LogReader {
 
     fn find_seal(&self, position: Position) -> Option<Seal> {
         self.log.segments.seals.find_seal(position)
+    }
+
+    fn find_recent_seal(&self, digest: &Digest) -> Option<Seal> {
+        self.log.segments.seals.find_recent_seal(digest)
+    }
+
+    fn get_first_position(&self) -> Position {
+        self.get_first_position()
+    }
+
+    fn get_missing_table_size(&self) -> Position {
+        Position(self.log.tree.get_missing_prefix().get_size())
+    }
+
+    fn prepare_base(&self, manifest: &SnapshotManifest) -> Result<LogBase, BaseError> {
+        self.log.prepare_base(manifest)
+    }
+
+    fn prepend_table(&self, table: &StripeTable) -> Result<(), StoreError> {
+        Ok(self.log.tree.prepend_table(table)?)
+    }
+
+    fn has_room_for_segment(&self) -> bool {
+        true
+    }
+
+    fn read_old_entries(
+        &self,
+        segment_start: Position,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Vec<Entry>, StoreError> {
+        let segment = self.log.segments.open_segment(segment_start)?;
+        Ok(self.log.segments.read_old_entries(&segment, positions, usize::MAX)?)
+    }
+
+    fn write_old_entries(
+        &self,
+        segment_start: Position,
+        (entries, leaf_hashes): (&[Entry], &[Digest]),
+        withheld_positions: &[Position],
+        state: Option<&CertifiedState>,
+    ) -> Result<(), StoreError> {
+        let segment = self.log.segments.open_segment(segment_start)?;
+        self.log.withheld.set_bodies_missing(withheld_positions, true)?;
+        let append = |it: &_| segment.append_records(it, leaf_hashes, state, Position(u64::MAX));
+        self.log.withheld.write_without_erased_bodies(entries, append)?;
+        // This starts the writeback, so that the segment's fsync is short.
+        Ok(segment.evict_records(0..segment.get_file_length())?)
+    }
+
+    fn attach_segment(&self, seal: &Seal) -> Result<(), StoreError> {
+        self.log.guard_write(|| Ok(()))?;
+        Ok(self.log.attach_segment(seal)?)
     }
 
     fn get_log_size(&self) -> Position {

@@ -281,6 +281,13 @@ impl Checker {
         if self.latest_checkpoint.is_none_or(|latest| latest.commit_index < index) {
             self.latest_checkpoint = Some(checkpoint);
         }
+        // The first block after a snapshot skips the entries before it.
+        let skipped_size = block
+            .entries
+            .first()
+            .map(|it| it.position - 1)
+            .filter(|it| *it < reader.get_first_position());
+        let previous_size = previous_size.max(skipped_size);
         self.check_entries(server, previous_size.unwrap_or_default(), &block.entries, &checkpoint)?;
         self.log.check_certificate(&block.state).map_err(|reason| Violation::InvalidCertificate {
             server,
@@ -346,9 +353,10 @@ impl Checker {
         reader: &LogReader,
     ) -> Result<bool, Violation> {
         let Some(checkpoint) = self.served[server.as_usize()].checkpoint else { return Ok(true) };
-        match reader.read_entries(Position(1)..=checkpoint.log_size, usize::MAX) {
+        let first_position = reader.get_first_position();
+        match reader.read_entries(first_position..=checkpoint.log_size, usize::MAX) {
             Ok(entries) => {
-                self.check_entries(server, Position(0), &entries, &checkpoint).map(|()| true)
+                self.check_entries(server, first_position - 1, &entries, &checkpoint).map(|()| true)
             }
             Err(StoreError::Corrupt(_)) if self.corrupted_servers.contains(server) => Ok(false),
             Err(error) => Err(Violation::Halted { server, reason: error.to_string() }),

@@ -1,0 +1,292 @@
+//! Decides when a snapshot replaces the download of a gap, and which one.
+
+use super::chunk_download::{ChunkDownload, ChunkStep};
+use crate::Timestamp;
+use crate::ledger::effects::Effects;
+use crate::ledger::log::{Log, ignore_read_error};
+use crate::ledger::sealing::{HistoryStores, KEPT_SNAPSHOT_COUNT};
+use crate::ledger::snapshot::{SnapshotManifest, compute_chunk_bytes};
+use crate::ledger::sync::{CatchUp, Sources};
+use crate::ledger::{HaltReason, LedgerConfig};
+use crate::protocol::DataRequest;
+use bytes::Bytes;
+use rampart_types::{
+    CertifiedState, CommitCertificate, CommitIndex, Digest, MAX_EVENT_BYTES, Parameters, Position,
+    Seal, api::SnapshotDownload,
+};
+use std::{sync::Arc, time::Duration};
+
+/// A snapshot replaces no gap of fewer segments, unless the download of that gap stalls.
+const MIN_GAP_SEGMENT_COUNT: u64 = 2;
+/// A download changes to a snapshot that is this many segments newer, before peers delete its own.
+const MAX_SNAPSHOT_LAG: u64 = KEPT_SNAPSHOT_COUNT / 2;
+/// The request timeouts between two requests for the newest seal.
+const PROBE_TIMEOUT_COUNT: u32 = 4;
+/// The request timeouts without progress after which peers are taken to lack the requested data.
+const STALL_TIMEOUT_COUNT: u32 = 12;
+/// The time between two reads of the newest sealed snapshot, which replace its damaged chunks.
+const CHECK_INTERVAL: Duration = Duration::from_secs(86_400);
+
+/// The search for the newest sealed snapshot.
+enum Probe {
+    /// Waits for a verified state of this commit or a later one.
+    State(CommitIndex),
+    /// Waits for the seal with this digest, which the certificate covers.
+    Manifest(Digest, Box<CommitCertificate>),
+}
+
+/// A sealed snapshot, and a certificate of a log that has its seal.
+struct Offer {
+    seal: Seal,
+    manifest: Arc<SnapshotManifest>,
+    certificate: Box<CommitCertificate>,
+}
+
+pub(super) struct Joiner {
+    parameters: Parameters,
+    request_timeout: Duration,
+    probe: Option<Probe>,
+    next_probe_at: Timestamp,
+    /// The commit whose newest seal is known.
+    probed_index: CommitIndex,
+    offer: Option<Offer>,
+    download: Option<ChunkDownload>,
+    /// The certificate of the offer that `download` installs.
+    certificate: Option<Box<CommitCertificate>>,
+    /// The log size at the last progress of catch-up, and its time.
+    last_progress: (Position, Timestamp),
+    next_check_at: Option<Timestamp>,
+    /// Whether catch-up has a gap that a snapshot might replace.
+    pub is_far_behind: bool,
+}
+
+impl Joiner {
+    pub fn new(parameters: &Parameters, config: &LedgerConfig) -> Self {
+        Self {
+            parameters: parameters.clone(),
+            request_timeout: config.request_timeout,
+            probe: None,
+            next_probe_at: Timestamp::ZERO,
+            probed_index: CommitIndex(0),
+            offer: None,
+            download: None,
+            certificate: None,
+            last_progress: Default::default(),
+            next_check_at: None,
+            is_far_behind: false,
+        }
+    }
+
+    /// Returns the progress of the snapshot that is to be installed, until its chunks are loaded.
+    pub fn get_progress(&self) -> Option<SnapshotDownload> {
+        self.download.as_ref().filter(|it| it.is_joining).map(ChunkDownload::get_progress)
+    }
+
+    /// Takes a verified state, and returns whether it is recent enough.
+    pub fn handle_state(
+        &mut self,
+        CertifiedState { certificate, resume_state }: CertifiedState,
+    ) -> bool {
+        let commit_index = certificate.checkpoint.commit_index;
+        if !matches!(self.probe, Some(Probe::State(min_index)) if commit_index >= min_index) {
+            return false;
+        }
+        let is_new = |digest: &Digest| {
+            self.offer.as_ref().is_none_or(|it| it.seal.compute_digest() != *digest)
+        };
+        let digest = resume_state.control.get_seal_digest().filter(is_new);
+        self.probed_index = if digest.is_some() { self.probed_index } else { commit_index };
+        self.probe = digest.map(|digest| Probe::Manifest(digest, Box::new(certificate)));
+        true
+    }
+
+    pub fn handle_manifest(&mut self, seal: Seal, bytes: &[u8]) -> Result<(), &'static str> {
+        let manifest = (Digest::compute_blake3(bytes) == seal.manifest_digest)
+            .then(|| borsh::from_slice(bytes).ok());
+        let manifest =
+            manifest.flatten().ok_or("snapshot manifest does not have the sealed hash")?;
+        let is_awaited = |it: &mut Probe| matches!(it, Probe::Manifest(digest, _) if *digest == seal.compute_digest());
+        if let Some(Probe::Manifest(_, certificate)) = self.probe.take_if(is_awaited) {
+            self.probed_index = certificate.checkpoint.commit_index;
+            self.offer = Some(Offer { seal, manifest: Arc::new(manifest), certificate });
+        }
+        Ok(())
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        stores: &HistoryStores,
+        digest: Digest,
+        bytes: Bytes,
+        effects: &mut Effects,
+    ) -> Result<(), &'static str> {
+        if Digest::compute_blake3(&bytes) != digest {
+            return Err("snapshot chunk does not have the requested hash");
+        }
+        if let Some(download) = &mut self.download {
+            download.store_chunk(stores, digest, bytes, effects);
+            self.last_progress.1 = effects.now;
+        }
+        Ok(())
+    }
+
+    pub fn handle_step(
+        &mut self,
+        step: ChunkStep,
+        now: Timestamp,
+    ) -> Result<Option<String>, HaltReason> {
+        self.last_progress.1 = now;
+        self.download.as_mut().expect("a download outlasts its jobs").handle_step(step, now)
+    }
+
+    pub fn poll(
+        &mut self,
+        stores: &HistoryStores,
+        log: &mut Log,
+        catch_up: &mut CatchUp,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        let (log_size, target) = (log.get_head().log_size, catch_up.get_target());
+        if target.is_none() || log_size != self.last_progress.0 {
+            self.last_progress = (log_size, effects.now);
+        }
+        // The position after which the download continues, unless a newer snapshot replaces it.
+        let start = self
+            .get_progress()
+            .map(|it| it.position)
+            .or(log.get_pending_base_size())
+            .unwrap_or(log_size);
+        let is_stalled =
+            effects.now >= self.last_progress.1 + self.request_timeout * STALL_TIMEOUT_COUNT;
+        let Parameters { stripe_entry_count, segment_bytes, .. } = self.parameters;
+        let min_segment_length = stripe_entry_count.max(segment_bytes / MAX_EVENT_BYTES as u64);
+        let min_gap = if is_stalled {
+            stripe_entry_count
+        } else {
+            MIN_GAP_SEGMENT_COUNT * min_segment_length
+        };
+        self.is_far_behind = target.is_some_and(|it| it.log_size >= log_size + min_gap);
+        match target.filter(|it| it.log_size >= start + min_gap && log.is_executing()) {
+            Some(target) => self.probe_peers(target.commit_index, sources, effects),
+            None => self.probe = None,
+        }
+        // Executed commits can overtake a snapshot. Two jobs must never write one chunk.
+        let is_idle = self.download.as_ref().is_none_or(|it| !it.has_jobs());
+        if is_idle && (target.is_none() || start <= log_size) {
+            self.download.take_if(|it| it.is_joining);
+        }
+        let stored_count = (log_size + 1).0.saturating_sub(stores.log.get_first_position().0);
+        if let Some(offer) = &self.offer
+            && target.is_some()
+            && self.is_worthwhile(offer, (start, start > log_size), stored_count, is_stalled)
+        {
+            if !is_idle {
+                return;
+            }
+            tracing::info!(position = offer.seal.last_position.0, "downloading a snapshot");
+            let chunk_bytes = compute_chunk_bytes(&self.parameters);
+            self.download = Some(ChunkDownload::new(offer.manifest.clone(), chunk_bytes, true));
+            (self.certificate, self.last_progress.1) =
+                (Some(offer.certificate.clone()), effects.now);
+            log.set_pending_base(None);
+            catch_up.restart_download();
+        }
+        self.start_check(stores, log, is_idle, effects.now);
+        let Some(download) = &mut self.download else { return };
+        download.poll(stores, sources, effects);
+        // The end of an outstanding fsync causes a poll.
+        if download.is_complete && log.is_synced() {
+            if let Some((base, certificate)) = download.base.take().zip(self.certificate.take())
+                && base.get_log_size() > log_size
+            {
+                log.set_pending_base(Some(base));
+                catch_up.restart_download();
+                catch_up.raise_target(certificate, sources);
+            }
+            self.download = None;
+        }
+    }
+
+    /// Asks for a state at or after `target_index`, and then for the manifest of its newest seal.
+    fn probe_peers(
+        &mut self,
+        target_index: CommitIndex,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        // A new probe also replaces one whose snapshot no peer has any longer.
+        if (self.probe.is_some() || target_index > self.probed_index)
+            && effects.check_deadline(self.next_probe_at)
+        {
+            self.next_probe_at = effects.now + self.request_timeout * PROBE_TIMEOUT_COUNT;
+            if !matches!(self.probe, Some(Probe::State(_))) {
+                self.probe = Some(Probe::State(target_index));
+            }
+        }
+        match self.probe {
+            Some(Probe::State(_)) => sources.request_data(DataRequest::SealingState),
+            Some(Probe::Manifest(digest, _)) => sources.request_data(DataRequest::Manifest(digest)),
+            None => {}
+        }
+    }
+
+    /// An installation makes the `stored_count` entries unreadable until the backfill has reached
+    /// them, so a gap must also exceed those, unless peers may have pruned it.
+    fn is_worthwhile(
+        &self,
+        offer: &Offer,
+        (start, is_joining): (Position, bool),
+        stored_count: u64,
+        is_stalled: bool,
+    ) -> bool {
+        let Seal { first_position, last_position, .. } = offer.seal;
+        let gap = (last_position - start.0).0;
+        let segment_count = gap / ((last_position + 1).0 - first_position.0);
+        let snapshot_bytes =
+            (offer.manifest.iter_chunks().count() * compute_chunk_bytes(&self.parameters)) as u64;
+        match segment_count {
+            _ if is_stalled => gap > 0,
+            _ if is_joining => segment_count >= MAX_SNAPSHOT_LAG,
+            KEPT_SNAPSHOT_COUNT.. => true,
+            MIN_GAP_SEGMENT_COUNT.. => {
+                gap >= stored_count
+                    && segment_count * self.parameters.segment_bytes > snapshot_bytes
+            }
+            _ => false,
+        }
+    }
+
+    /// Starts the repair of the newest sealed snapshot, whose complete chunks all later ones share.
+    /// A log without its first entries needs them at each start.
+    fn start_check(&mut self, stores: &HistoryStores, log: &Log, is_idle: bool, now: Timestamp) {
+        let first_delay = if stores.log.get_first_position() > Position(1) {
+            Duration::ZERO
+        } else {
+            CHECK_INTERVAL
+        };
+        let is_due = now >= *self.next_check_at.get_or_insert(now + first_delay);
+        let seal = log.control.get_state().and_then(|it| it.get_seals().get_newest_seal());
+        // Peers delete the last chunks of an old snapshot.
+        let download = self.download.as_ref().zip(seal);
+        let is_outdated = download.is_some_and(|(it, seal)| {
+            seal.segment_index >= it.manifest.segment_index + MAX_SNAPSHOT_LAG
+        });
+        if let Some(seal) =
+            seal.filter(|_| (is_due || is_outdated) && is_idle && self.get_progress().is_none())
+        {
+            let manifest = stores.snapshots.read_manifest(seal.segment_index).map_err(Into::into);
+            let manifest = ignore_read_error(manifest)
+                .flatten()
+                .filter(|it| it.compute_digest() == seal.manifest_digest);
+            let delay = if manifest.is_some() {
+                CHECK_INTERVAL
+            } else {
+                self.request_timeout * STALL_TIMEOUT_COUNT
+            };
+            self.next_check_at = Some(now + delay);
+            let chunk_bytes = compute_chunk_bytes(&self.parameters);
+            self.download = manifest.map(|it| ChunkDownload::new(Arc::new(it), chunk_bytes, false));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A log whose first stored position is above 1. A snapshot gives the state before it (N2).
+//!
+//! An installation moves the first position up, and the backfill moves it down one segment at a time.
+
+use super::Log;
+use super::manifest::LogTip;
+use crate::DirectoryStore;
+use crate::accounts::RegistrationPrefix;
+use crate::checksum::{read_sealed_file, write_sealed_file};
+use crate::disk::remove_file_if_present;
+use crate::error::LogResult;
+use rampart_core::ledger::snapshot::{
+    BaseError, LogBase, SnapshotList, SnapshotManifest, SnapshotStore,
+};
+use rampart_types::{Position, Seal};
+use std::{collections::BTreeMap, io, sync::Arc};
+
+/// Holds the last position that the log has lacked. While the file exists, a start without the
+/// index manifest replays the log from a snapshot.
+pub(super) const BASE_FILE_NAME: &str = "log-base";
+
+impl Log {
+    pub(super) fn get_snapshot_store(&self) -> SnapshotStore {
+        SnapshotStore(Arc::new(DirectoryStore(self.disk.clone())))
+    }
+
+    /// Loads a stored snapshot. Its registrations run ahead of the log until it is installed.
+    pub(super) fn prepare_base(&self, manifest: &SnapshotManifest) -> Result<LogBase, BaseError> {
+        let (snapshots, own_prefix) =
+            (self.get_snapshot_store(), self.get_served_tip().registrations);
+        let snapshot = snapshots.read_snapshot(manifest.clone())?.ok_or(BaseError::Damaged)?;
+        let day_ends =
+            snapshots.read_rows(&snapshot, SnapshotList::DayEnds)?.ok_or(BaseError::Damaged)?;
+        let (mut prefix, mut is_other_branch) = (RegistrationPrefix::default(), false);
+        let is_intact = snapshots.visit_rows(&snapshot, SnapshotList::Registrations, |rows| {
+            let own_count =
+                own_prefix.row_count.saturating_sub(prefix.row_count).min(rows.len() as u64);
+            let (own_rows, new_rows) = rows.split_at(own_count as usize);
+            prefix = own_rows.iter().fold(prefix, RegistrationPrefix::extend);
+            is_other_branch |= prefix.row_count == own_prefix.row_count && prefix != own_prefix;
+            if !is_other_branch {
+                prefix = self.registrations.append_rows(prefix, new_rows)?;
+            }
+            Ok(())
+        })?;
+        match (is_other_branch, is_intact) {
+            (true, _) => return Err(BaseError::OtherBranch),
+            (_, false) => return Err(BaseError::Damaged),
+            _ => self.registrations.sync_file()?,
+        }
+        Ok(LogBase {
+            frontier: snapshot.manifest.frontier,
+            control_state: snapshot.state.control_state,
+            day_ends,
+            registration_prefix: (prefix.row_count, prefix.digest),
+        })
+    }
+
+    /// Returns the oldest intact snapshot that stored entries follow, if the log has lacked a prefix.
+    pub(super) fn prepare_stored_base(
+        &self,
+        files: &BTreeMap<String, u64>,
+    ) -> io::Result<Option<LogBase>> {
+        if !files.contains_key(BASE_FILE_NAME) {
+            return Ok(None);
+        }
+        let min_size: Position = read_sealed_file(&*self.disk, BASE_FILE_NAME)?.unwrap_or_default();
+        let (snapshots, first_positions) =
+            (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
+        for index in snapshots.list_snapshots()? {
+            let Some(manifest) = snapshots.read_manifest(index)? else { continue };
+            if manifest.get_log_size() >= min_size
+                && first_positions.contains(&(manifest.get_log_size() + 1))
+            {
+                match self.prepare_base(&manifest) {
+                    Ok(base) => return Ok(Some(base)),
+                    Err(BaseError::Io(error)) => return Err(error),
+                    Err(error) => {
+                        tracing::warn!(index, %error, "cannot start the log at a snapshot")
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Makes all components continue after `base`, durably, and returns the tip without a head. The
+    /// files of older segments stay for the backfill.
+    pub(super) fn install_base(&self, base: &LogBase) -> LogResult<Arc<LogTip>> {
+        let (row_count, digest) = base.registration_prefix;
+        let tip = Arc::new(LogTip {
+            base_size: base.get_log_size(),
+            subtree_roots: base.frontier.get_subtree_roots().to_vec(),
+            registrations: RegistrationPrefix { row_count, digest },
+            ..LogTip::default()
+        });
+        write_sealed_file(&*self.disk, BASE_FILE_NAME, &tip.base_size)?;
+        self.restart_index(tip.clone(), || {
+            // A lookup compares its range with the first position after it has read the index.
+            self.segments.restart_at(tip.base_size + 1);
+            self.tree.restart_at(&base.frontier);
+            self.day_ends.write().clone_from(&base.day_ends);
+        })?;
+        Ok(tip)
+    }
+
+    /// Durably makes the complete and verified segment of `seal` the first one, if it precedes the log.
+    pub(super) fn attach_segment(&self, seal: &Seal) -> LogResult<()> {
+        let (segment, positions) = (
+            self.segments.open_segment(seal.first_position)?,
+            seal.first_position..=seal.last_position,
+        );
+        segment.sync_records()?;
+        segment.flush_tables()?;
+        self.tree.sync_files()?;
+        let mut records = Vec::new();
+        self.segments.visit_old_entries(&segment, positions.clone(), |entries| {
+            records.extend(self.ids.build_records(entries))
+        })?;
+        segment.evict_records(0..segment.get_file_length())?;
+        self.prepend_segment(records, positions)?;
+        self.append_erased_stubs()?;
+        if self.segments.get_first_position() == Position(1) {
+            remove_file_if_present(&*self.disk, BASE_FILE_NAME)?;
+        }
+        Ok(())
+    }
+}
