@@ -86,20 +86,30 @@ impl Simulation {
         let running_servers =
             self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
         let segment_count = self.list_segments().len() as u64;
+        let (mut sealed_count, mut sealed_at) = (self.get_sealed_count(), healed_at);
         let mut unprobed_servers = running_servers;
         let step = self.scenario.consensus_config.round_interval;
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
+            if sealed_count < segment_count.min(self.get_sealed_count()) {
+                (sealed_count, sealed_at) = (self.get_sealed_count(), self.get_time());
+            }
             let unmet_goal =
                 match self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal) {
-                    None => (self.find_corrupt_log(servers)?)
-                        .or_else(|| self.find_unsealed_segment(servers, segment_count)),
+                    None => self.find_corrupt_log(servers)?,
                     unmet_goal => unmet_goal,
                 };
-            let Some(unmet_goal) = unmet_goal else { break servers };
+            // Each seal needs a commit after the previous one, so each has its own timeout.
+            let unmet_seal =
+                || Some((self.find_unsealed_segment(servers, segment_count)?, sealed_at));
+            let Some((unmet_goal, started_at)) =
+                unmet_goal.map(|it| (it, healed_at)).or_else(unmet_seal)
+            else {
+                break servers;
+            };
             if self.get_time()
-                > healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
+                > started_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
             {
                 return Err(self.build_stall(unmet_goal));
             }
