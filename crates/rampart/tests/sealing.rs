@@ -3,7 +3,7 @@
 mod support;
 
 use rampart_client::{ClientError, FederationClient, ServerClient, SubmitOutcome};
-use rampart_server::Home;
+use rampart_server::{Config, Home};
 use rampart_types::api::ErrorCode;
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Position};
@@ -77,8 +77,7 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     // The first reply of the backfill uses up a long time of this rate.
     let home = Home::new(cluster.get_home(3));
     let mut config = home.read_config().unwrap();
-    let upload_bytes_per_second =
-        std::mem::replace(&mut config.upload_bytes_per_second, Some(100_000));
+    let upload_bytes_per_second = config.upload_bytes_per_second.replace(100_000);
     home.write_config(&config).unwrap();
     cluster.start_server(3);
     cluster.wait_until_current(&[3]);
@@ -127,12 +126,20 @@ fn a_mirror_joins_from_a_snapshot() {
     let cluster = start_cluster();
     register_accounts(&cluster, 0..6000);
     wait_for_seals(&Probe::new(&cluster, 0), 18);
-    let mirror = TestMirror::start(&cluster, &cluster.get_urls());
+    let mut mirror = TestMirror::start(&cluster, &cluster.get_urls());
+    mirror.wait_for_state("current");
+    mirror.process = None;
+    // A faster link would download this short log before the manifest of a snapshot arrives.
+    let home = Home::new(cluster.get_directory().join(&mirror.home));
+    let config = Config { upload_bytes_per_second: Some(600_000), ..home.read_config().unwrap() };
+    home.write_config(&config).unwrap();
+    std::fs::remove_dir_all(home.get_data_directory()).unwrap();
+    mirror.restart();
     mirror.wait_for_state("current");
     mirror.wait_for_status("fetches all history", |status| {
         status["history"]["first_indexed_position"] == 1
     });
-    let data_directory = cluster.get_directory().join(&mirror.home).join("data");
+    let data_directory = home.get_data_directory();
     assert_eq!(
         ["snapshot-0", "shard-0-0", "table-0-0"].map(|it| data_directory.join(it).exists()),
         [false, false, true]

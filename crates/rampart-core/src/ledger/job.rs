@@ -7,7 +7,6 @@ use super::sealing::{SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
 use super::{PendingSync, StoreError};
 use crate::{Context, Timestamp};
-use rampart_types::crypto::Verifier;
 use rampart_types::day_proof::DayProver;
 use std::sync::Arc;
 

@@ -10,6 +10,13 @@ use rayon::prelude::*;
 
 const JOINER: ServerIndex = ServerIndex(0);
 
+/// Larger chunks would download these short logs before the manifest of a snapshot arrives.
+fn create_joining_scenario(server_count: usize) -> Scenario {
+    let mut scenario = create_sealing_scenario(server_count);
+    scenario.ledger_config.chunk_bytes = 256;
+    scenario
+}
+
 fn get_first_position(simulation: &Simulation) -> Option<Position> {
     simulation.get_log_reader(JOINER).map(|reader| reader.get_first_position())
 }
@@ -51,7 +58,7 @@ fn seeds_with_a_long_absence_keep_every_promise() {
 
 #[test]
 fn a_wiped_server_joins_beside_false_chunks_and_regains_its_shard() -> TestResult {
-    let mut scenario = create_sealing_scenario(7);
+    let mut scenario = create_joining_scenario(7);
     scenario.liars.insert(ServerIndex(6), vec![Behaviour::FalseHistory]);
     let mut simulation = wipe_joiner(scenario)?;
     simulation.start_server(JOINER)?;
@@ -72,7 +79,7 @@ fn a_wiped_server_joins_beside_false_chunks_and_regains_its_shard() -> TestResul
 fn power_loss_at_each_step_of_an_installation_loses_no_served_entry() {
     (0..100u64).into_par_iter().for_each(|step| {
         let run = || -> TestResult {
-            let mut scenario = create_sealing_scenario(4);
+            let mut scenario = create_joining_scenario(4);
             scenario.parameters.replay_window = 40;
             let mut simulation = Simulation::new(scenario)?;
             wait_for_seals(&mut simulation, 1)?;
@@ -99,7 +106,7 @@ fn power_loss_at_each_step_of_an_installation_loses_no_served_entry() {
 
 #[test]
 fn a_server_joins_across_a_switch_and_completes_a_quorum() -> TestResult {
-    let mut simulation = Simulation::new(create_sealing_scenario(4))?;
+    let mut simulation = Simulation::new(create_joining_scenario(4))?;
     simulation.change_parameters(&[("gc_depth", 20), ("post_min_age", 0)]);
     simulation.run_until("the switch is sealed", |it| {
         let state = it.get_checker().get_control_state();
