@@ -122,6 +122,15 @@ impl Joining {
         self.joiner.get_progress().is_none()
     }
 
+    /// Returns whether the log starts at position 1, and its shards follow the active assignment.
+    pub fn has_assigned_history(&self, log: &Log) -> bool {
+        let number = log.control.get_state().map(|it| it.get_configuration().number);
+        self.stores.as_ref().is_none_or(|stores| {
+            stores.log.get_first_position() == Position(1)
+                && number.is_some_and(|it| self.segments.has_checked_shards(it))
+        })
+    }
+
     /// Takes a solicited and verified state.
     pub fn handle_state(
         &mut self,

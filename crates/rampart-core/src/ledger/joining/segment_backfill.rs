@@ -1,5 +1,6 @@
 //! Fetches the segment before the first stored one, computes this member's shard of it, and attaches
-//! it to the log. Entries that are still on this disk are verified instead.
+//! it to the log. Entries that are still on this disk are verified instead. Then it adds to the shards of
+//! the stored segments the fragments that the active assignment gives this member.
 
 use super::table_backfill::TableBackfill;
 use super::{RETRY_DELAY, Step, start_job};
@@ -14,7 +15,10 @@ use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::fragments::encode_stripe;
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{ConfigurationChain, Entry, MemberId, Position, Seal, ServerIndex, ServerSet};
+use rampart_types::{
+    ConfigurationChain, ConfigurationNumber, Entry, MemberId, Position, Seal, ServerIndex,
+    ServerSet,
+};
 use std::{sync::Arc, time::Duration};
 
 /// Why a step has not advanced.
@@ -67,6 +71,23 @@ impl Segment {
         })
     }
 
+    /// Opens a segment of the log, unless its shard has all assigned fragment indexes.
+    fn open_for_encoding(
+        stores: &HistoryStores,
+        seal: Seal,
+        goal: &Goal,
+    ) -> Result<Option<Self>, StepError> {
+        let (shards, indexes) = (&stores.shards, goal.get_fragment_indexes());
+        let stored_indexes =
+            shards.read_indexes(seal.segment_index, seal.generation)?.unwrap_or_default();
+        if indexes.iter().all(|it| stored_indexes.binary_search(it).is_ok()) {
+            return Ok(None);
+        }
+        let segment = Self::open(stores, seal)?;
+        let shard = shards.extend_shard(seal.segment_index, seal.generation, indexes)?;
+        Ok(Some(Self { stage: Stage::Encoding(shard, 0), ..segment }))
+    }
+
     fn get_missing_range(&self) -> PositionRange {
         PositionRange {
             first: Position(self.frontier.get_size() + 1),
@@ -107,7 +128,7 @@ impl Segment {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Downloading) {
             Stage::Encoding(shard, index) if index == rows.len() => {
                 shard.commit_shard()?;
-                stores.log.attach_segment(&seal).map(|()| Stage::Attached)?
+                attach_segment(stores, &seal)?
             }
             Stage::Encoding(mut shard, index) => {
                 let entries = self.read_stripe(context, stores, index)?;
@@ -119,8 +140,7 @@ impl Segment {
                         seal.segment_index,
                         "a segment lacks a body, and gives no shard"
                     );
-                    stores.log.attach_segment(&seal)?;
-                    self.stage = Stage::Attached;
+                    self.stage = attach_segment(stores, &seal)?;
                     return Ok(());
                 };
                 shard.append_stripe(&fragments)?;
@@ -136,7 +156,7 @@ impl Segment {
                 }
                 let indexes = goal.get_fragment_indexes();
                 match indexes.is_empty() || stores.shards.has_intact_shard(&self.stored, indexes)? {
-                    true => stores.log.attach_segment(&seal).map(|()| Stage::Attached)?,
+                    true => attach_segment(stores, &seal)?,
                     false => Stage::Encoding(
                         stores.shards.extend_shard(seal.segment_index, seal.generation, indexes)?,
                         0,
@@ -194,6 +214,14 @@ impl Segment {
     }
 }
 
+/// Adds a segment to the log, unless the log has it.
+fn attach_segment(stores: &HistoryStores, seal: &Seal) -> Result<Stage, StoreError> {
+    if seal.first_position < stores.log.get_first_position() {
+        stores.log.attach_segment(seal)?;
+    }
+    Ok(Stage::Attached)
+}
+
 fn encode_canonical_entries(entries: &[Entry], goal: &Goal) -> Option<Vec<u8>> {
     let mut bytes = Vec::new();
     entries
@@ -203,7 +231,18 @@ fn encode_canonical_entries(entries: &[Entry], goal: &Goal) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
+/// The check of the stored segments' shards against the assignment of one configuration, oldest first.
+struct ShardCheck {
+    number: ConfigurationNumber,
+    /// The sealed size at the start of the check. Later seals attest to this assignment.
+    required_size: Position,
+    checked_size: Position,
+    /// The seal of the segment that is being checked or encoded.
+    current_seal: Option<Seal>,
+}
+
 pub(super) struct SegmentBackfill {
+    shard_check: Option<ShardCheck>,
     member_id: Option<MemberId>,
     bytes_per_second: u64,
     /// `None` while a job has it.
@@ -216,12 +255,39 @@ impl SegmentBackfill {
     pub fn new(config: &LedgerConfig, member_id: Option<MemberId>) -> Self {
         let bytes_per_second = config.history_bytes_per_second.max(1);
         Self {
+            shard_check: None,
             member_id,
             bytes_per_second,
             segment: None,
             has_job: false,
             next_step_at: Timestamp::ZERO,
         }
+    }
+
+    /// Returns whether the shards have been checked against the assignment of configuration `number`.
+    pub fn has_checked_shards(&self, number: ConfigurationNumber) -> bool {
+        self.shard_check
+            .as_ref()
+            .is_some_and(|it| it.number == number && it.checked_size >= it.required_size)
+    }
+
+    /// Returns the seal of the next stored segment whose shard must be checked.
+    fn find_unchecked_seal(&mut self, stores: &HistoryStores, log: &Log) -> Option<Seal> {
+        let state = log.control.get_state()?;
+        let number = state.get_configuration().number;
+        state.get_configuration().find_member(&self.member_id?)?;
+        if self.shard_check.take_if(|it| it.number != number).is_some() {
+            self.segment = None;
+        }
+        let check = self.shard_check.get_or_insert_with(|| ShardCheck {
+            number,
+            required_size: state.get_seals().get_sealed_size(),
+            checked_size: Position(0),
+            current_seal: None,
+        });
+        check.current_seal =
+            stores.log.find_seal(stores.log.get_first_position().max(check.checked_size + 1));
+        check.current_seal
     }
 
     fn start_step(
@@ -295,6 +361,13 @@ impl SegmentBackfill {
     ) -> Option<String> {
         (self.segment, self.has_job) =
             (segment.filter(|it| !matches!(it.stage, Stage::Attached)), false);
+        if let Some(check) = &mut self.shard_check
+            && let Some(seal) = check.current_seal.take()
+            && result.is_ok()
+            && self.segment.is_none()
+        {
+            check.checked_size = seal.last_position;
+        }
         match result.err()? {
             StepError::InvalidReply(sender, error) => sources.exclude_peer(sender, &error, effects),
             StepError::MissingBody(sender) => sources.record_history_failure(sender),
@@ -317,18 +390,21 @@ impl SegmentBackfill {
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
-        let seal = stores.log.find_seal(stores.log.get_first_position() - 1);
-        let seal = seal.filter(|it| {
-            it.first_position > stores.log.get_missing_table_size()
-                && stores.log.has_room_for_segment()
-        });
+        if self.has_job {
+            return;
+        }
+        let older_seal = stores.log.find_seal(stores.log.get_first_position() - 1);
+        let older_seal = older_seal.filter(|_| stores.log.has_room_for_segment());
+        let seal = match older_seal {
+            Some(seal) => {
+                self.shard_check = None;
+                Some(seal).filter(|it| it.first_position > stores.log.get_missing_table_size())
+            }
+            None => self.find_unchecked_seal(stores, log),
+        };
         // A snapshot has been installed, or the segment has a new generation.
         self.segment.take_if(|it| Some(it.stored.seal) != seal);
-        let Some(seal) =
-            seal.filter(|_| !self.has_job && effects.check_deadline(self.next_step_at))
-        else {
-            return;
-        };
+        let Some(seal) = seal.filter(|_| effects.check_deadline(self.next_step_at)) else { return };
         match &self.segment {
             Some(it)
                 if matches!(it.stage, Stage::Downloading)
@@ -339,6 +415,8 @@ impl SegmentBackfill {
             _ => self.start_step((stores, log), effects, move |segment, context, stores, goal| {
                 match segment {
                     Some(segment) => segment.advance(context, stores, goal),
+                    None if older_seal.is_none() => Segment::open_for_encoding(stores, seal, goal)
+                        .map(|it| *segment = it.map(Box::new)),
                     None => Segment::open(stores, seal).map(|it| *segment = Some(Box::new(it))),
                 }
             }),

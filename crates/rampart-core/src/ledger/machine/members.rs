@@ -141,7 +141,9 @@ impl Ledger {
             effects.now > heads.download_started_at + self.request_timeout * MAX_DOWNLOAD_TIMEOUTS;
         let connected_peers = self.fork_detector.get_connected_peers();
         if !self.fork_detector.is_fork_proven() {
-            let situation = Situation { log, chain, connected_peers, is_lagging };
+            let has_assigned_history = self.joining.has_assigned_history(log);
+            let situation =
+                Situation { log, chain, connected_peers, is_lagging, has_assigned_history };
             membership.poll(&situation, &self.record_writer, effects);
         }
         Ok(())

@@ -1,12 +1,9 @@
 //! Decides when this member states that it stores its part of the history (H7).
 
-use crate::ledger::log::Log;
-use rampart_types::Position;
+use super::Situation;
 
 /// Returns whether this server durably stores everything that the active assignment gives it. It
-/// must have the whole log, which is durable up to the switch once its DAG runs.
-pub(super) fn holds_assignment(log: &Log) -> bool {
-    let stores = log.store.get_history_stores();
-    log.store.get_corrupt_ranges().is_empty()
-        && stores.is_none_or(|it| it.log.get_first_position() == Position(1))
+/// must have its shards and the whole log, which is durable up to the switch once its DAG runs.
+pub(super) fn holds_assignment(situation: &Situation) -> bool {
+    situation.has_assigned_history && situation.log.store.get_corrupt_ranges().is_empty()
 }

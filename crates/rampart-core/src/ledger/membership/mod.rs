@@ -44,6 +44,8 @@ pub(super) struct Situation<'a> {
     pub connected_peers: ServerSet,
     /// Whether the log is far behind the peers', so that its pending change may be over.
     pub is_lagging: bool,
+    /// Whether the older segments and this member's shards of them are stored.
+    pub has_assigned_history: bool,
 }
 
 pub(super) struct Membership {
@@ -412,7 +414,7 @@ impl Membership {
                 &configuration.members[coin.participant.own_index.as_usize()].identity_key,
             )
             && self.dag_number == Some(configuration.number)
-            && holding::holds_assignment(situation.log)
+            && holding::holds_assignment(situation)
         {
             records.push((&coin.participant.secrets, record));
         }
