@@ -34,7 +34,8 @@ pub(crate) struct LinkSettings {
     pub coalescing_delay: Duration,
     /// The longest time without a write, unless idle rounds are longer. Timeouts scale with it.
     pub keepalive_interval: Duration,
-    /// The pacing interval of an idle federation.
+    /// The pacing intervals under light load and without load.
+    pub light_round_interval: Duration,
     pub idle_round_interval: Duration,
     /// The time between two round-trip samples.
     pub ping_interval: Duration,
@@ -62,6 +63,7 @@ impl LinkSettings {
             },
             max_round_interval: consensus.max_round_interval,
             keepalive_interval: (round_interval * 6).max(Duration::from_secs(1)),
+            light_round_interval: consensus.light_round_interval,
             idle_round_interval: consensus.idle_round_interval,
             ping_interval: (round_interval * 30).max(Duration::from_secs(2)),
             max_dial_backoff: (round_interval * 20).max(Duration::from_secs(1)),
@@ -100,8 +102,9 @@ impl LinkSettings {
         if self.coalescing_delay.is_zero() {
             return Duration::ZERO;
         }
-        self.round_interval / READ_PASSES_PER_ROUND
-            + interval.saturating_sub(self.round_interval) / READ_PASSES_PER_EXTENSION
+        let configured = interval.min(self.light_round_interval).max(self.round_interval);
+        configured / READ_PASSES_PER_ROUND
+            + interval.saturating_sub(configured) / READ_PASSES_PER_EXTENSION
     }
 
     /// Returns the silence after which a peer does not count toward a reachable quorum, while

@@ -287,7 +287,7 @@ pub struct ConsensusStatus {
     pub round: Round,
     /// When `round` last increased.
     pub round_advanced_at: Timestamp,
-    /// The configured round interval, or the longer one that this server's CPU time allows.
+    /// The configured interval of a light or high load, or the longer one that this server's CPU time allows.
     pub round_interval: Duration,
     /// The shortest round at the present load.
     pub pacing_interval: Duration,

@@ -93,7 +93,7 @@ impl Timing {
         let cpu_wait = std::mem::take(&mut self.cpu_wait) / round_count;
         let cpu_sample = (cpu_wait * CPU_WAIT_FACTOR).min(self.config.max_round_interval);
         self.cpu_interval = (self.cpu_interval * 3 + cpu_sample) / 4;
-        let interval = self.get_round_interval().max(self.get_load_interval());
+        let interval = self.get_local_interval();
         let idle_interval = self.config.idle_round_interval.max(interval);
         // An idle round is a sample only if something other than pacing made it slow.
         let is_paced = elapsed < idle_interval * 3 / 2;
@@ -184,6 +184,11 @@ impl Timing {
                 self.config.round_interval.max(self.config.light_round_interval)
             }
         }
+    }
+
+    /// Returns the shortest round with events that the load and this server's CPU time allow.
+    pub fn get_local_interval(&self) -> Duration {
+        self.get_round_interval().max(self.get_load_interval())
     }
 
     /// Returns the pacing interval under high load. It is the unit of every wait for peers, so that

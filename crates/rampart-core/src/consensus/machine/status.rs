@@ -55,7 +55,7 @@ impl Consensus {
             follower_peers: self.view.followers,
             round: self.get_latest_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),
-            round_interval: self.view.timing.get_round_interval(),
+            round_interval: self.view.timing.get_local_interval(),
             pacing_interval: self.view.timing.get_pacing_interval(),
             commit_index: self.committer.get_index(),
             queued_event_bytes: self.mempool.get_queued_bytes(),
