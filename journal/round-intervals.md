@@ -12,6 +12,9 @@ Both came from one interval for every load. [The manual](../docs/pacing.md) has 
 | One interval | 200 ms | 1.26, 1.52 s | 1.83 MB/s | 2,249 | 2.24 MB/s | 0.24 |
 | Light interval | 330 ms | 1.87, 2.27 s | 1.50 MB/s | 1,392 | 1.75 MB/s | 0.17 |
 
+Four servers at 10 events/s took 0.075 core each at a p99 of 0.66 s, and 0.04 core when idle (measured at a load average of 90). With the pacing of `cluster up`, which was the default, they took 0.37 core.
+31 servers with the intervals of 400 stayed `current` while idle, at 0.008 core and 337 B for each peer and round (measured before vertices were compact).
+
 A step from no load to the scaled peak refused nothing among 130 modelled servers, and its first second had a p99 of 2.2 s.
 
 ## Wrong guesses
