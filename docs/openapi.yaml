@@ -65,7 +65,18 @@ paths:
       operationId: getEntries
       summary: Read a page of the log
       parameters:
-        - { name: from, in: query, schema: { type: integer, minimum: 1, maximum: 9007199254740991, default: 1 } }
+        - &from
+          name: from
+          in: query
+          description: The first position to examine. The default is 1, or latest with order=desc, which also admits 0
+          schema: { oneOf: [{ $ref: "#/components/schemas/Count" }, { const: latest }] }
+        - &account { name: account, in: query, schema: { $ref: "#/components/schemas/Hex32" } }
+        - &kind { name: kind, in: query, schema: { enum: [registration, vote, post, moderation, control, day_end] } }
+        - &verdict { name: verdict, in: query, description: The verdict of an Entry, schema: { type: string } }
+        - &day { name: day, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - &body_prefix { name: body_prefix, in: query, schema: { type: string, pattern: "^([0-9a-fA-F]{2}){0,256}$" } }
+        - { name: to, in: query, description: The last position to examine, schema: { type: integer, minimum: 1, maximum: 9007199254740991 } }
+        - { name: order, in: query, schema: { enum: [asc, desc], default: asc } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 100 } }
         - { name: max_bytes, in: query, description: The page ends with the entry that reaches this size in binary, schema: { type: integer, minimum: 1 } }
         - { name: wait_ms, in: query, schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
@@ -76,17 +87,23 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/EntriesReply" } }
             application/vnd.rampart.entries.v1: {}
+            application/vnd.rampart.matches.v1: {}
         default: { $ref: "#/components/responses/Error" }
   /v1/stream:
     get:
       operationId: streamEntries
       summary: Follow the log
       parameters:
-        - { name: from, in: query, schema: { type: integer, minimum: 1, maximum: 9007199254740991, default: 1 } }
+        - *from
+        - *account
+        - *kind
+        - *verdict
+        - *day
+        - *body_prefix
         - { name: Last-Event-ID, in: header, schema: { $ref: "#/components/schemas/Count" } }
       responses:
         "200":
-          description: Unnamed events hold an Entry, heartbeat a Label, and failure an Error
+          description: Unnamed events hold an Entry, heartbeat a Label with next and is_caught_up, and failure an Error
           headers: *label_headers
           content:
             text/event-stream: { schema: { type: string } }
@@ -385,7 +402,7 @@ components:
     ErrorCode:
       enum: [invalid_request, invalid_event, invalid_signature, expiry_too_far, too_large, expired,
         overloaded, unavailable, not_found, method_not_allowed, request_timeout, storage_error,
-        history_pruned, body_withheld, unauthorized]
+        history_pruned, body_withheld, unauthorized, account_refused]
     Event:
       type: object
       additionalProperties: false

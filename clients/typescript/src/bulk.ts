@@ -23,6 +23,7 @@ const REFUSALS: Record<number, [number, string]> = {
   12: [503, "storage_error"],
   13: [400, "unauthorized"],
   14: [503, "history_pruned"],
+  16: [400, "account_refused"],
 };
 const FRAME_HEADER = defineStruct({ position: U64, day: U32, state: SERVER_STATE, kind: defineEnum(["saved", "refused", "unknown"]) });
 const PLACEMENT = defineStruct({ eventIndex: U16, position: U64, day: U32, verdict: VERDICT, signature: defineOption(SIGNATURE) });

@@ -5,6 +5,7 @@ use rampart_storage::StorageConfig;
 use rampart_types::Committee;
 use rampart_types::crypto::{BackendName, SignatureBackend, UnsupportedBackend};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::{fmt, net::SocketAddr, ops::RangeInclusive, path::PathBuf, str::FromStr, time::Duration};
 
 /// The format version of `config.toml`.
@@ -112,6 +113,9 @@ pub struct Config {
     /// whole benchmark. It is off because it lifts the bound on the log's growth; set it on test
     /// federations. See `journal/account-quotas.md`.
     pub api_quota_exempt_body_bytes: Option<u64>,
+    /// The accounts whose new events this server refuses.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub api_refused_accounts: BTreeSet<rampart_types::AccountKey>,
     /// Has no effect. Files that release 0.3.0 has written may have it.
     #[serde(skip_serializing)]
     pub write_payload_once: Option<bool>,
@@ -193,6 +197,7 @@ impl Config {
             api_young_bytes_per_second: None,
             api_account_bytes_per_second: None,
             api_quota_exempt_body_bytes: None,
+            api_refused_accounts: BTreeSet::new(),
             write_payload_once: None,
             confirm_intact: None,
             log_format: None,
@@ -244,7 +249,7 @@ impl Config {
 
     /// Checks the number and the form of `upstreams`. A repeated one would count twice in a majority.
     pub fn validate_upstreams(&self) -> Result<(), ConfigError> {
-        let (count, mut urls) = (self.upstreams.len(), std::collections::BTreeSet::new());
+        let (count, mut urls) = (self.upstreams.len(), BTreeSet::new());
         let build_error = |message| Err(ConfigError::InvalidUpstreams(message));
         if count > MAX_UPSTREAM_COUNT {
             return build_error(format!("it has {count} URLs; the limit is {MAX_UPSTREAM_COUNT}"));
@@ -438,6 +443,7 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "4096",
         "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
     ),
+    ("api_refused_accounts", "[]", "The hex keys of accounts whose events this server refuses."),
     (
         "confirm_intact",
         "false",

@@ -318,13 +318,21 @@ impl Drivers {
     pub fn run_maintenance(&self, maintenance: &LogMaintenance, home: crate::Home) -> Result<()> {
         let mut erasure_watcher = crate::home::ErasureWatcher::new(home);
         let mut scrubber = maintenance.create_scrubber();
+        let mut indexer = maintenance.create_filter_indexer();
         while !self.is_stopped.load(Relaxed) {
             erasure_watcher.apply_changes(maintenance)?;
+            let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot build an index of filtered reads");
+                false
+            });
             let has_scrubbed = scrubber.run_due_step(read_clock()).unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot verify a stripe of the log");
                 false
             });
-            if !maintenance.run_step().context("cannot maintain the log")? && !has_scrubbed {
+            if !maintenance.run_step().context("cannot maintain the log")?
+                && !has_scrubbed
+                && !has_indexed
+            {
                 maintenance.wait_for_work(MAINTENANCE_IDLE_TIMEOUT);
             }
         }

@@ -32,7 +32,10 @@ pub use data_directory::*;
 pub use directory_store::DirectoryStore;
 pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
-pub use log::{ErasedEvents, LogMaintenance, LogReader, LogStore, Scrubber, is_erasure_complete};
+pub use log::{
+    ErasedEvents, FilterIndexer, LogMaintenance, LogReader, LogStore, Matches, Scrubber,
+    SearchLimits, is_erasure_complete,
+};
 pub use secret::DirectorySecret;
 pub use unreadable_pages::ZeroFillDisk;
 pub use wal::Wal;

@@ -57,6 +57,10 @@ impl DirectorySecret {
         self.derive_key("index", 0)
     }
 
+    pub(crate) fn compute_filter_key(&self) -> [u8; 16] {
+        self.derive_key("filter", 0)
+    }
+
     fn derive_key<const N: usize>(&self, purpose: &str, number: u64) -> [u8; N] {
         blake3::keyed_hash(&self.key, &encode(&(purpose, number))).as_bytes().as_chunks().0[0]
     }

@@ -175,6 +175,9 @@ fn check_events(
             if let Err(code) = super::control::check_authorization(handle, label, &event) {
                 return build_refusal(code);
             }
+            if handle.get_config().api_refused_accounts.contains(&event.get_header().account) {
+                return build_refusal(ErrorCode::AccountRefused);
+            }
             Check::Admissible(event, ages[index])
         }
         None if label.state == ServerState::Current => build_refusal(ErrorCode::ExpiryTooFar),

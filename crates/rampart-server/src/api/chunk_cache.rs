@@ -18,7 +18,7 @@ const LIST_BYTES: usize = 8 << 20;
 const TYPICAL_ENTRY_BYTES: usize = 220;
 /// A stream copies whole events up to this size at a time, or one longer event. So a slow reader
 /// keeps no chunk in memory.
-const PIECE_BYTES: usize = 32 << 10;
+pub(super) const PIECE_BYTES: usize = 32 << 10;
 
 struct Chunk {
     text: Vec<u8>,
@@ -104,6 +104,11 @@ impl ChunkList {
             chunk
         })
     }
+}
+
+/// Returns the server-sent events of `entries`, for one subscriber.
+pub(super) fn encode_events(entries: &[Entry]) -> Bytes {
+    encode_chunk(entries).text.into()
 }
 
 fn encode_chunk(entries: &[Entry]) -> Chunk {

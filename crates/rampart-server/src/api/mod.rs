@@ -5,8 +5,10 @@
 
 mod admission;
 mod chunk_cache;
+mod compression;
 mod control;
 mod dashboard;
+mod entry_query;
 mod events;
 mod evidence;
 mod fair_queue;
@@ -15,6 +17,7 @@ mod live_window;
 mod membership;
 mod metrics;
 mod outcome_channel;
+mod pages;
 mod pending;
 mod quotas;
 mod read_pool;

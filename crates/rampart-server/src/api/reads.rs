@@ -1,130 +1,22 @@
-//! Reads of the served log: pages, proofs, days and accounts.
+//! Reads of the served log: proofs, days and accounts.
 
-use super::reply::{self, ApiResult, JSON_MEDIA_TYPE, Reply};
-use super::request::{self, Request, RequestHead};
-use super::{Api, read_pool::LOOKUP_COST, shares::Lease, snapshot::Snapshot};
+use super::reply::{self, ApiResult, Reply};
+use super::request::{self, Request};
+use super::{Api, read_pool::LOOKUP_COST, snapshot::Snapshot};
 use rampart_core::ledger::{DayRecordKey, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{
-    Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, CheckpointReply, ConsistencyReply, DayReply,
-    EntriesReply, EntryPage, ErrorCode, ErrorReply, InclusionReply, JsonEntry, Label,
-    MAX_PAGE_ENTRY_COUNT, ServerState, UnlockDays, list_multiproof_ranges,
+    Account, AccountReply, CheckpointReply, ConsistencyReply, DayReply, ErrorCode, ErrorReply,
+    InclusionReply, JsonEntry, ServerState, UnlockDays,
 };
 use rampart_types::crypto::{AbsenceScope, AbsenceStatement, MAX_ABSENCE_ID_COUNT};
 use rampart_types::day_proof::DayProof;
-use rampart_types::{
-    AccountKey, Day, Entry, EventId, MAX_EVENT_BYTES, MAX_JSON_INTEGER, Position, encode,
-};
+use rampart_types::{AccountKey, Day, Entry, EventId, MAX_JSON_INTEGER, Position};
 use serde::Deserialize;
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-const DEFAULT_PAGE_ENTRY_COUNT: u64 = 100;
-/// The size limit of a page's entries in the binary encoding.
-const MAX_PAGE_BYTES: usize = 4 << 20;
-/// Exceeds the size of any entry. A read ends with the entry that reaches its size limit.
-const MAX_ENTRY_BYTES: usize = MAX_EVENT_BYTES + 1024;
-/// The requests that read or send a page divide this size, so that each gets a turn soon.
-const CONCURRENT_PAGE_BYTES: usize = 2 * MAX_PAGE_BYTES;
-/// That division leaves a page at least this size, which holds over 1,000 typical entries.
-const MIN_DIVIDED_PAGE_BYTES: usize = 256 << 10;
-/// An entry's JSON is less than this many times as long as its binary encoding.
-const MAX_JSON_EXPANSION: usize = 6;
-/// The estimated size of an entry's JSON without its body, which saves copies of a growing page.
-const JSON_ENTRY_BYTES: usize = 600;
 /// The time that the label gets to reach what the store already shows.
 const LABEL_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct PageParameters {
-    from: Option<u64>,
-    limit: Option<u64>,
-    max_bytes: Option<u64>,
-    wait_ms: Option<u64>,
-}
-
-/// Returns whether `head` requests a page that starts at a live position.
-pub(super) fn is_live_page(api: &Api, head: &RequestHead) -> bool {
-    let from = head.parse_query::<PageParameters>().ok().and_then(|query| query.from);
-    api.live_window.lock().is_live(Position(from.unwrap_or(1)))
-}
-
-/// Returns the size limit of a page at which its reply fits `lease`.
-fn compute_page_bytes(lease: &Lease) -> usize {
-    (CONCURRENT_PAGE_BYTES / lease.get_page_count().max(1))
-        .clamp(MIN_DIVIDED_PAGE_BYTES, MAX_PAGE_BYTES - MAX_ENTRY_BYTES)
-        .min(lease.get_available_amount() / MAX_JSON_EXPANSION)
-}
-
-pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult {
-    let parameters: PageParameters = request.head.parse_query()?;
-    let from = request::check_position("from", parameters.from.unwrap_or(1))?;
-    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_ENTRY_COUNT).min(MAX_PAGE_ENTRY_COUNT);
-    let limit = request::check_range("limit", limit, 1..=MAX_PAGE_ENTRY_COUNT)?;
-    let max_bytes = parameters.max_bytes.unwrap_or(u64::MAX).min(MAX_PAGE_BYTES as u64);
-    let max_bytes = request::check_range("max_bytes", max_bytes, 1..=MAX_PAGE_BYTES as u64)?;
-    let wait = request::check_wait(parameters.wait_ms.unwrap_or(0))?;
-    let snapshot = Snapshot::capture_at(&api.handle, from, wait).await;
-    let positions = from..=snapshot.position.min(from + (limit - 1));
-    let (media_type, encode_page): (_, PageEncoder) = match request.head.accepts_binary_entries {
-        true => (BINARY_ENTRIES_MEDIA_TYPE, encode_binary_page),
-        false => (JSON_MEDIA_TYPE, encode_json_page),
-    };
-    let entry_count = (positions.end().0 + 1).saturating_sub(from.0) as usize;
-    let lease = &request.lease;
-    lease.start_page();
-    let job_lease = lease.clone();
-    let read_page = move |log: &LogReader| {
-        encode_page(
-            log,
-            &snapshot,
-            positions,
-            compute_page_bytes(&job_lease).min(max_bytes as usize),
-        )
-    };
-    let (label, bytes) = api.read_entries(lease.class, lease, entry_count, read_page).await?;
-    Ok(reply::build_reply(label, media_type, bytes))
-}
-
-type EncodedPage = Result<(Label, Vec<u8>), StoreError>;
-type PageEncoder = fn(&LogReader, &Snapshot, RangeInclusive<Position>, usize) -> EncodedPage;
-
-fn encode_json_page(
-    log: &LogReader,
-    snapshot: &Snapshot,
-    positions: RangeInclusive<Position>,
-    max_bytes: usize,
-) -> EncodedPage {
-    let first_position = *positions.start();
-    let entries: Vec<_> =
-        log.read_entries(positions, max_bytes)?.iter().map(JsonEntry::from).collect();
-    let events = entries.iter().filter_map(|entry| entry.event.as_ref());
-    let body_bytes: usize = events.filter_map(|event| Some(event.body.as_ref()?.0.len())).sum();
-    let mut bytes = Vec::with_capacity((entries.len() + 1) * JSON_ENTRY_BYTES + 2 * body_bytes);
-    let (label, next) = (snapshot.get_label(), first_position + entries.len() as u64);
-    reply::append_json(&mut bytes, label, EntriesReply { entries, next });
-    Ok((label, bytes))
-}
-
-fn encode_binary_page(
-    log: &LogReader,
-    snapshot: &Snapshot,
-    positions: RangeInclusive<Position>,
-    max_bytes: usize,
-) -> EncodedPage {
-    let first_position = *positions.start();
-    let (encoded_entries, entry_count) = log.read_encoded_entries(positions, max_bytes)?;
-    let leaf_indexes: Vec<_> = (first_position.0 - 1..).take(entry_count as usize).collect();
-    let proof = match entry_count {
-        0 => Vec::new(),
-        _ => {
-            log.read_subtree_hashes(&list_multiproof_ranges(snapshot.position.0, &leaf_indexes))?
-        }
-    };
-    let certificate = snapshot.certificate.as_deref().cloned();
-    let page = EntryPage { first_position, certificate, proof, encoded_entries };
-    Ok((snapshot.get_label(), encode(&page)))
-}
 
 pub(super) fn get_checkpoint(api: &Api) -> Reply {
     let snapshot = Snapshot::capture(&api.handle);
@@ -300,19 +192,4 @@ pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult 
     let age = i64::from(snapshot.day.0) - registration_day;
     Ok(snapshot
         .build_json(AccountReply { account: Account { key, registration_day, age, unlock_days } }))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::shares::{RequestClass, create_test_lease};
-
-    #[test]
-    fn waiting_long_polls_do_not_shorten_a_page_and_its_last_entry_fits_the_limit() {
-        let leases = [RequestClass::LivePage; 40].map(create_test_lease);
-        leases[0].start_page();
-        assert_eq!(compute_page_bytes(&leases[0]) + MAX_ENTRY_BYTES, MAX_PAGE_BYTES);
-        leases.iter().for_each(|lease| lease.start_page());
-        assert_eq!(compute_page_bytes(&leases[0]), MIN_DIVIDED_PAGE_BYTES);
-    }
 }

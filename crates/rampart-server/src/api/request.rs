@@ -25,6 +25,7 @@ pub(super) struct RequestHead {
     pub is_bulk: bool,
     /// Whether `Accept` names binary pages.
     pub accepts_binary_entries: bool,
+    pub accepts_gzip: bool,
     /// The value of `Content-Length`, or 0. The transport has validated it.
     pub content_length: u64,
     pub last_event_id: Option<Box<[u8]>>,
@@ -56,6 +57,7 @@ impl RequestHead {
             uri,
             is_bulk: false,
             accepts_binary_entries: false,
+            accepts_gzip: false,
             content_length: 0,
             last_event_id: None,
         }
@@ -70,6 +72,8 @@ impl RequestHead {
             self.content_length = length.unwrap_or(0);
         } else if name.eq_ignore_ascii_case("accept") {
             self.accepts_binary_entries |= has_list_item(value, BINARY_ENTRIES_MEDIA_TYPE);
+        } else if name.eq_ignore_ascii_case("accept-encoding") {
+            self.accepts_gzip |= super::compression::accepts_gzip(value);
         } else if name.eq_ignore_ascii_case("last-event-id") && !value.is_empty() {
             self.last_event_id = Some(value.into());
         }

@@ -3,7 +3,9 @@
 use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
-use super::{Api, dashboard, events, evidence, membership, metrics, reads, status, stream, sync};
+use super::{
+    Api, dashboard, events, evidence, membership, metrics, pages, reads, status, stream, sync,
+};
 use http::{Method, Uri};
 use rampart_types::api::{
     ErrorCode, ErrorReply, MAX_BULK_REQUEST_BYTES, MAX_EVIDENCE_REQUEST_BYTES,
@@ -122,7 +124,7 @@ impl Route {
             Self::Submission => RequestClass::Write,
             Self::EntryStream | Self::CheckpointStream => RequestClass::Stream,
             Self::Sync => sync::select_class(api, head),
-            Self::Entries if reads::is_live_page(api, head) => RequestClass::LivePage,
+            Self::Entries if pages::is_live_page(api, head) => RequestClass::LivePage,
             Self::Entries
             | Self::Day
             | Self::Diagnostics
@@ -148,7 +150,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::Evidence => evidence::present_evidence(api, request).await,
         Route::Sync => sync::answer_request(api, request).await,
         Route::Event => events::get_event(api, request).await,
-        Route::Entries => reads::get_entries(api, request).await,
+        Route::Entries => pages::get_entries(api, request).await,
         Route::EntryStream => stream::stream_entries(api, request),
         Route::Checkpoint => Ok(reads::get_checkpoint(api)),
         Route::CheckpointStream => Ok(stream::stream_checkpoints(api, request)),

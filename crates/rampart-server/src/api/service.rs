@@ -70,9 +70,12 @@ pub(super) async fn receive_body(request: &mut Request, body: &mut impl RequestB
 
 /// Returns the reply to `request`, which its lease covers.
 pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Reply {
-    (route::run_handler(api, request).await)
-        .and_then(|reply| reserve_reply(&request.lease, reply))
-        .unwrap_or_else(|error| reply::build_error(api.handle.get_label(), error))
+    let build_reply = async {
+        let reply = route::run_handler(api, request).await?;
+        super::compression::compress_reply(api, request, reserve_reply(&request.lease, reply)?)
+            .await
+    };
+    build_reply.await.unwrap_or_else(|error| reply::build_error(api.handle.get_label(), error))
 }
 
 /// Adds a long reply to its lease. The reply to a write is never refused, because its events may

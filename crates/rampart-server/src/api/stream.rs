@@ -3,17 +3,18 @@
 //! A stream produces data only when its connection can take it, so a slow reader queues nothing.
 
 use super::Api;
-use super::chunk_cache::ChunkCache;
+use super::chunk_cache::{ChunkCache, PIECE_BYTES, encode_events};
+use super::entry_query::EntryQuery;
 use super::reply::{self, ApiResult, Reply};
 use super::request::{self, Request};
 use super::shares::{Lease, RequestClass};
 use crate::{ServedHead, read_clock};
 use bytes::Bytes;
 use rampart_types::api::{
-    CheckpointReply, ErrorReply, FAILURE_EVENT_NAME, HEARTBEAT_EVENT_NAME, HEARTBEAT_INTERVAL_MS,
+    CheckpointReply, EntryFilter, ErrorReply, FAILURE_EVENT_NAME, HEARTBEAT_EVENT_NAME,
+    HEARTBEAT_INTERVAL_MS, Label, ServerState, StreamProgress,
 };
 use rampart_types::{CommitIndex, MAX_JSON_INTEGER, Position};
-use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio::{sync::watch, task::JoinHandle};
@@ -28,6 +29,7 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Clone)]
 enum Cursor {
     Entries { next_position: Position, cache: Arc<ChunkCache> },
+    Matches { next_position: Position, filter: Arc<EntryFilter> },
     Checkpoints { last_index: Option<CommitIndex> },
 }
 
@@ -40,25 +42,30 @@ struct Subscriber {
     read: ResumableRead<ReadResult>,
     head: watch::Receiver<ServedHead>,
     heartbeat_deadline: Instant,
+    /// Whether heartbeats have an `id`, because no entry may tell a reconnection where to continue.
+    has_heartbeat_ids: bool,
+    /// Whether the cursor has reached the end of a `current` log since the last heartbeat.
+    is_caught_up: bool,
+    /// That field in the last heartbeat.
+    was_caught_up: bool,
     lease: Arc<Lease>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct StreamParameters {
-    from: Option<u64>,
-}
-
 pub(super) fn stream_entries(api: &Arc<Api>, request: &Request) -> ApiResult {
-    let parameters: StreamParameters = request.head.parse_query()?;
-    let from = request::check_position("from", parameters.from.unwrap_or(1))?;
+    let query = EntryQuery::parse_for_stream(&request.head)?;
+    let (from, filter) =
+        (query.resolve_start(api.handle.get_label().committed_position)?, query.build_filter()?);
     let next_position = parse_last_event_id(request)?.map_or(from, |position| position + 1);
-    let cache = ChunkCache::acquire(api);
-    Ok(start_stream(api, request, Cursor::Entries { next_position, cache }))
+    let has_heartbeat_ids = query.starts_at_latest() || !filter.is_empty();
+    let cursor = match filter.is_empty() {
+        true => Cursor::Entries { next_position, cache: ChunkCache::acquire(api) },
+        false => Cursor::Matches { next_position, filter: filter.into() },
+    };
+    Ok(start_stream(api, request, cursor, has_heartbeat_ids))
 }
 
 pub(super) fn stream_checkpoints(api: &Arc<Api>, request: &Request) -> Reply {
-    start_stream(api, request, Cursor::Checkpoints { last_index: None })
+    start_stream(api, request, Cursor::Checkpoints { last_index: None }, false)
 }
 
 fn parse_last_event_id(request: &Request) -> Result<Option<Position>, ErrorReply> {
@@ -69,12 +76,20 @@ fn parse_last_event_id(request: &Request) -> Result<Option<Position>, ErrorReply
     Ok(Some(Position(request::check_range("Last-Event-ID", position, 0..=MAX_JSON_INTEGER)?)))
 }
 
-fn start_stream(api: &Arc<Api>, request: &Request, cursor: Cursor) -> Reply {
+fn start_stream(
+    api: &Arc<Api>,
+    request: &Request,
+    cursor: Cursor,
+    has_heartbeat_ids: bool,
+) -> Reply {
     let label = api.handle.get_label();
     let subscriber = Subscriber {
         lease: request.lease.clone(),
         head: api.handle.watch_head(),
         heartbeat_deadline: Instant::now(),
+        has_heartbeat_ids,
+        is_caught_up: false,
+        was_caught_up: false,
         cursor: Some(cursor),
         read: ResumableRead(None),
         api: api.clone(),
@@ -89,15 +104,15 @@ impl Subscriber {
     /// Waits for the next heartbeat or items. Returns `None` once the stream has failed.
     async fn produce_messages(&mut self) -> Option<Bytes> {
         loop {
-            let cursor = self.cursor.as_ref()?;
-            let handle = &self.api.handle;
-            if Instant::now() >= self.heartbeat_deadline {
-                self.heartbeat_deadline =
-                    Instant::now() + Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-                let label =
-                    serde_json::to_vec(&handle.get_label()).expect("a label has a JSON form");
-                return Some(encode_message(Some(HEARTBEAT_EVENT_NAME), &label));
+            let (label, next_position) =
+                (self.api.handle.get_label(), self.cursor.as_ref()?.get_next_position());
+            self.is_caught_up |= label.state == ServerState::Current
+                && next_position > Some(label.committed_position);
+            if Instant::now() >= self.heartbeat_deadline || self.is_caught_up && !self.was_caught_up
+            {
+                return Some(self.produce_heartbeat(label, next_position));
             }
+            let (cursor, handle) = (self.cursor.as_ref()?, &self.api.handle);
             let start_read = || {
                 self.head.mark_unchanged();
                 cursor.clone().read_items(self.api.clone(), self.lease.clone())
@@ -106,12 +121,14 @@ impl Subscriber {
                 None => {}
                 Some(Ok(Some((items, next_cursor)))) => {
                     self.cursor = Some(next_cursor);
-                    return Some(items);
+                    if !items.is_empty() {
+                        return Some(items);
+                    }
                 }
                 Some(Ok(None)) => {
                     let has_changed =
                         timeout_at(self.heartbeat_deadline, self.head.changed()).await.is_ok();
-                    if has_changed && matches!(cursor, Cursor::Entries { .. }) {
+                    if has_changed && next_position.is_some() {
                         wait_for_write_time(&self.api).await;
                     }
                 }
@@ -121,6 +138,19 @@ impl Subscriber {
                     return Some(encode_message(Some(FAILURE_EVENT_NAME), &data));
                 }
             }
+        }
+    }
+
+    fn produce_heartbeat(&mut self, label: Label, next_position: Option<Position>) -> Bytes {
+        self.heartbeat_deadline = Instant::now() + Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+        self.was_caught_up = std::mem::take(&mut self.is_caught_up);
+        let progress =
+            next_position.map(|next| StreamProgress { next, is_caught_up: self.was_caught_up });
+        let message =
+            encode_message(Some(HEARTBEAT_EVENT_NAME), &reply::encode_json(label, progress));
+        match next_position.filter(|_| self.has_heartbeat_ids) {
+            Some(next) => [format!("id: {}\n", next - 1).as_bytes(), &message].concat().into(),
+            None => message,
         }
     }
 }
@@ -159,6 +189,15 @@ async fn wait_for_write_time(api: &Api) {
 }
 
 impl Cursor {
+    fn get_next_position(&self) -> Option<Position> {
+        match self {
+            Self::Entries { next_position, .. } | Self::Matches { next_position, .. } => {
+                Some(*next_position)
+            }
+            Self::Checkpoints { .. } => None,
+        }
+    }
+
     /// Returns the next items and the cursor after them, or `None` at the end of the served log.
     async fn read_items(self, api: Arc<Api>, lease: Arc<Lease>) -> ReadResult {
         let view = api.handle.get_view();
@@ -169,6 +208,24 @@ impl Cursor {
                 let (events, next_position) =
                     cache.read_events(&api, &lease, next_position).await?;
                 Ok(Some((events, Self::Entries { next_position, cache })))
+            }
+            (Self::Matches { next_position, filter }, _)
+                if next_position <= view.label.committed_position =>
+            {
+                // JSON is about three times as long.
+                let (search_filter, max_bytes) = (filter.clone(), PIECE_BYTES / 3);
+                let matches = super::pages::search_stream(
+                    &api,
+                    &lease,
+                    search_filter,
+                    next_position,
+                    max_bytes,
+                )
+                .await?;
+                Ok(Some((
+                    encode_events(&matches.entries),
+                    Self::Matches { next_position: matches.next, filter },
+                )))
             }
             (Self::Checkpoints { last_index }, Some(certificate))
                 if last_index != Some(certificate.checkpoint.commit_index) =>

@@ -7,6 +7,7 @@ mod base;
 mod day_records;
 mod detached;
 mod event_lookup;
+mod filters;
 mod head_file;
 mod maintenance;
 mod manifest;
@@ -16,6 +17,7 @@ mod scrubber;
 mod store;
 mod withheld;
 
+pub use filters::{FilterIndexer, Matches, SearchLimits};
 pub use maintenance::LogMaintenance;
 pub use reader::LogReader;
 pub(crate) use recovery::{LogOptions, recover_log};
@@ -48,6 +50,7 @@ struct Log {
     segments: Arc<SegmentSet>,
     tree: Tree,
     ids: Arc<IdIndex>,
+    filters: filters::FilterIndex,
     imported_accounts: AccountFile,
     registrations: Registrations,
     /// By day.

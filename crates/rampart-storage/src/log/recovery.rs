@@ -183,6 +183,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
             recent_leaf_count,
         ),
         ids,
+        filters: super::filters::FilterIndex::new(secret.compute_filter_key(), stripe_entry_count),
         imported_accounts: options.accounts.clone(),
         registrations: Registrations::open(&**disk, &segments, prefix)?,
         segments,

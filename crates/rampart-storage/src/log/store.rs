@@ -307,7 +307,13 @@ impl LedgerStore for LogStore {
     fn complete_sync(&mut self) -> Result<(), StoreError> {
         self.log.guard_write(|| {
             let Some((tip, is_flush_due)) = self.frozen_tip.take() else { return Ok(()) };
-            *self.log.served_tip.write() = tip.clone();
+            let old_tip = std::mem::replace(&mut *self.log.served_tip.write(), tip.clone());
+            let get_stripe =
+                |tip: &LogTip| self.log.segments.get_stripe_index(tip.get_log_size() + 1);
+            if get_stripe(&old_tip) < get_stripe(&tip) {
+                // The filter indexer reads the complete stripe before it leaves the page cache.
+                self.log.flush_queue.wake_maintenance();
+            }
             if self.is_writable {
                 self.detached.release_files(tip.get_log_size())?;
             }

@@ -22,11 +22,14 @@ pub(super) const ENTRIES_PREFIX: &str = "entries-";
 pub(super) const OFFSETS_PREFIX: &str = "offsets-";
 const NODES_PREFIX: &str = "nodes-";
 const STATES_PREFIX: &str = "states-";
-pub(super) const DERIVED_PREFIXES: [&str; 3] = [OFFSETS_PREFIX, NODES_PREFIX, STATES_PREFIX];
+pub(crate) const COLUMNS_PREFIX: &str = "columns-";
+pub(crate) const POSTINGS_PREFIX: &str = "postings-";
+pub(super) const DERIVED_PREFIXES: [&str; 5] =
+    [OFFSETS_PREFIX, NODES_PREFIX, STATES_PREFIX, COLUMNS_PREFIX, POSTINGS_PREFIX];
 /// Twice the size of a typical record.
 const RESERVED_BYTES_PER_RECORD: usize = 512;
 
-pub(super) fn format_file_name(prefix: &str, first_position: Position) -> String {
+pub(crate) fn format_file_name(prefix: &str, first_position: Position) -> String {
     format!("{prefix}{:020}", first_position.0)
 }
 

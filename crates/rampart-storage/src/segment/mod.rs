@@ -6,14 +6,16 @@ mod old_segments;
 mod record;
 mod seal_index;
 
-pub(crate) use file::{Segment, StateRow, TEMPORARY_NAMES};
+pub(crate) use file::{
+    COLUMNS_PREFIX, POSTINGS_PREFIX, Segment, StateRow, TEMPORARY_NAMES, format_file_name,
+};
 
 use crate::data_directory::check_disk_readable;
 use crate::disk::remove_file_if_present;
 use crate::error::{LogResult, ignore_corruption};
 use crate::{DirectorySecret, Disk};
 use bytes::Bytes;
-use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX, format_file_name};
+use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::{CertifiedState, Entry, FederationId, Position};
@@ -180,6 +182,12 @@ impl SegmentSet {
 
     /// Returns the segment of `position` and its last position. The newest segment has no end.
     pub fn find_segment(&self, position: Position) -> io::Result<(Arc<Segment>, Position)> {
+        let (first_position, last_position) = self.find_bounds(position)?;
+        Ok((self.open_segment(first_position)?, last_position))
+    }
+
+    /// Returns the first and the last position of that segment, without opening it.
+    pub fn find_bounds(&self, position: Position) -> io::Result<(Position, Position)> {
         let first_positions = self.first_positions.read();
         let next_index = first_positions.partition_point(|first| *first <= position);
         let last_position =
@@ -187,8 +195,7 @@ impl SegmentSet {
         let Some(first_position) = next_index.checked_sub(1).map(|it| first_positions[it]) else {
             return Err(io::Error::other(StoreError::Pruned(first_positions[0])));
         };
-        drop(first_positions);
-        Ok((self.open_segment(first_position)?, last_position))
+        Ok((first_position, last_position))
     }
 
     /// Removes the files of `first_position`, which the log does not use. With `archive_prefix`, the

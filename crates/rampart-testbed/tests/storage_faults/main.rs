@@ -3,6 +3,7 @@
 mod audit;
 mod corrupt_certificates;
 mod failed_fsync;
+mod filters;
 mod fixtures;
 mod gaps;
 mod index_runs;

@@ -44,7 +44,7 @@ pub struct JsonEvent {
     pub signature: Signature,
 }
 
-/// The kind of an entry: that of its event, or the end of a day.
+/// The kind of an entry: that of its event, or the end of a day. Indexes store the discriminant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {

@@ -54,6 +54,7 @@ define_error_codes! {
     Unauthorized = 13, "unauthorized", 400, "the account may sign no control event";
     HistoryPruned = 14, "history_pruned", 503, "the answer depends on entries that this server does not store";
     BodyWithheld = 15, "body_withheld", 451, "the event is saved, but this server withholds its body";
+    AccountRefused = 16, "account_refused", 400, "this server's operator refuses the account";
 }
 
 impl ErrorCode {

@@ -25,6 +25,15 @@ pub struct EntriesReply<E = JsonEntry> {
     pub next: Position,
 }
 
+/// The fields beside the label in a heartbeat of `GET /v1/stream`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamProgress {
+    /// The stream has sent every match before this position.
+    pub next: Position,
+    /// Whether it has reached the end of a `current` log since the previous heartbeat.
+    pub is_caught_up: bool,
+}
+
 /// The reply of `GET /v1/checkpoint`, and a message of `GET /v1/checkpoint/stream`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointReply {

@@ -2,6 +2,7 @@
 
 mod client;
 mod client_faults;
+mod filters;
 mod http;
 mod http1;
 mod http2_frames;

@@ -73,7 +73,7 @@ async fn stream_resumed_on_a_lagging_server_waits_at_its_cursor() {
     assert_eq!(lines.next().unwrap(), "event: heartbeat");
     assert_eq!(
         lines.next().unwrap(),
-        r#"data: {"committed_position":0,"day":0,"state":"no_quorum"}"#
+        r#"data: {"committed_position":0,"day":0,"state":"no_quorum","next":99,"is_caught_up":false}"#
     );
 
     (0..3).for_each(|index| cluster.resume(index));
