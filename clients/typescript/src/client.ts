@@ -11,6 +11,7 @@ import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
 import { HEDGE_DELAY_MS } from "./policy.js";
 import { PositionTracker } from "./position.js";
 import { type AccountStatus, findValue, type ServerStatus } from "./reads.js";
+import { type EntryQuery, type Matches, MatchReader } from "./search.js";
 import { ServerList } from "./servers.js";
 import { runSteps, timeSlicer } from "./steps.js";
 import { Submission, type SubmitOutcome } from "./submission.js";
@@ -188,6 +189,11 @@ export class Client {
       const { entry, proof, certificate } = parseReply(reply.body);
       return { state: reply.state, json: { entry, proof, certificate } };
     });
+  }
+
+  /** Returns the first `limit` verified entries that match `query`, or all up to its end. A server could omit a match. */
+  fetchEntries(query: EntryQuery): Promise<Matches> {
+    return new MatchReader(this.federation, this.servers, this.positionTracker).fetchEntries(query);
   }
 
   /** Returns a registered account as one `current` server reports it. The API has no proof for it. */

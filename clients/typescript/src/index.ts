@@ -8,5 +8,6 @@ export type { Certificate, Checkpoint, DayEndEntry, Entry, EventEntry, EventKind
 export type { Genesis } from "./genesis.js";
 export type { EvidenceOutcome, Receipt, ServerState, SignedEvent, Verdict } from "./formats.js";
 export type { AccountStatus, ServerStatus } from "./reads.js";
+export type { EntryQuery, Matches } from "./search.js";
 export { verifyPage, verifyReceipt } from "./verify.js";
 export { hexToBytes } from "@noble/hashes/utils.js";

@@ -23,7 +23,9 @@ export interface ServerStatus extends Record<string, unknown> {
   state: ServerState;
   version: string;
   federation_id: string;
-  server_index: number;
+  role: "member" | "mirror" | "leaving" | "removed";
+  /** Null unless the server is a member. */
+  server_index: number | null;
   server_count: number;
   is_accepting_events: boolean;
   registration_work_bits: number;

@@ -124,7 +124,7 @@ export function parseReceipt(json: unknown): Receipt {
   };
 }
 
-function decodeEntry(federation: Federation, reader: ByteReader, position: number): Entry {
+export function decodeEntry(federation: Federation, reader: ByteReader, position: number): Entry {
   const day = U32.decode(reader);
   const tag = U8.decode(reader);
   if (tag === formats.DAY_END_TAG) {

@@ -315,7 +315,7 @@ impl ServerClient {
         Ok(Labelled { label, body })
     }
 
-    fn build_get(&self, path: &str) -> RequestBuilder {
+    pub(crate) fn build_get(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.request_url))
     }
 

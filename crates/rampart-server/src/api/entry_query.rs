@@ -41,6 +41,16 @@ impl EntryQuery {
         self.order == Some(Order::Descending)
     }
 
+    /// Returns whether the query has a filter parameter, even an empty `body_prefix`.
+    pub fn has_filter(&self) -> bool {
+        let Self { account, kind, verdict, day, body_prefix, .. } = self;
+        account.is_some()
+            || kind.is_some()
+            || verdict.is_some()
+            || day.is_some()
+            || body_prefix.is_some()
+    }
+
     /// Returns whether the start depends on the size of the log.
     pub fn starts_at_latest(&self) -> bool {
         self.from.as_deref().map_or(self.is_descending(), |from| from == "latest")

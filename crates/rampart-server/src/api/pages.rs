@@ -37,6 +37,8 @@ const PROOF_COST: usize = 64;
 #[derive(Clone)]
 struct PageRequest {
     filter: EntryFilter,
+    /// Whether the entries may be other than consecutive and ascending.
+    is_search: bool,
     order: Order,
     from: Position,
     /// The last position in the direction of `order`.
@@ -68,6 +70,7 @@ impl PageRequest {
         }
         Ok(Self {
             filter: query.build_filter()?,
+            is_search: query.has_filter() || query.is_descending(),
             order,
             from,
             to,
@@ -121,7 +124,7 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
         page.wait
     };
     let snapshot = Snapshot::capture_at(&api.handle, page.from, wait).await;
-    if !page.filter.is_empty() || page.order == Order::Descending {
+    if page.is_search {
         return get_matches(api, lease, page, snapshot, deadline).await;
     }
     let positions = page.list_positions(snapshot.position.min(page.from + (page.limit - 1)));

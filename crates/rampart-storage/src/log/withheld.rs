@@ -179,6 +179,9 @@ impl Log {
             if is_intact.is_some() && segment.rewrite_file(None, |_, _| true, true)? {
                 segment.flush_tables()?;
                 erasures.retain(|(_, position)| positions.contains(position));
+                erasures
+                    .iter()
+                    .try_for_each(|(_, position)| self.erase_filter_columns(*position))?;
                 let rows = erasures.into_iter().map(|(id, position)| (position, Some(id)));
                 self.withheld.update_stubs(|stubs| stubs.extend(rows))?;
                 return Ok(true);

@@ -205,3 +205,17 @@ fn searches_continue_on_a_full_disk() {
     while indexer.run_step(Duration::ZERO).inspect_err(|_| error_count += 1).unwrap_or(true) {}
     assert_eq!(error_count, 1, "the indexer pauses after a failure");
 }
+
+#[test]
+fn an_erased_body_matches_no_prefix_and_leaves_the_columns() {
+    let (disk, storage, mut entries) = create_log(0);
+    build_indexes(&storage);
+    let read_columns = || read_file(&disk, &list_files(&disk, "columns-")[0].0);
+    let (old_columns, entry) = (read_columns(), &mut entries[42]);
+    assert!(entry.get_event().unwrap().get_body().starts_with(b"c/3"));
+    storage.maintenance.set_erased_events([(entry.get_id(), entry.position)].into()).unwrap();
+    entry.remove_body();
+    while storage.maintenance.run_step().unwrap() {}
+    check_filters(&storage.log_reader, &entries, NO_LIMITS);
+    assert!(read_columns() != old_columns);
+}

@@ -18,4 +18,5 @@ pub mod sign;
 pub mod status;
 pub mod submit;
 pub mod tail;
+mod tail_filters;
 pub mod verify;

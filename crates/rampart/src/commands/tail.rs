@@ -1,10 +1,11 @@
 //! `rampart tail`.
 
 use super::connection::{ConnectionArguments, retry_first_requests};
+use super::tail_filters::FilterArguments;
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, Feed, FeedCursor, RetryConfig};
+use rampart_client::{ClientError, EntryQuery, FederationClient, Feed, FeedCursor, RetryConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{BodyStatus, Entry, MAX_JSON_INTEGER, Position};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -36,6 +37,8 @@ pub struct TailArguments {
     /// Exit after N entries
     #[arg(long = "count", value_name = "N")]
     entry_count: Option<usize>,
+    #[command(flatten)]
+    filters: FilterArguments,
 }
 
 /// One line of `--json`.
@@ -90,8 +93,19 @@ async fn wait_for_closed_pipe() -> io::Result<()> {
 async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
     let mut feed = retry_first_requests(async || open_feed(arguments).await).await?;
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
+    let (filter, from) = (arguments.filters.build_filter(), Some(feed.get_next_position()));
+    let mut query = (!filter.is_empty()).then(|| EntryQuery {
+        filter,
+        from,
+        is_waiting: true,
+        ..EntryQuery::default()
+    });
     while remaining_count > 0 {
-        let mut entries = match retry_request(async || feed.read_entries().await).await {
+        let read_entries = async || match &mut query {
+            Some(query) => read_matches(feed.get_client(), query, remaining_count).await,
+            None => feed.read_entries().await,
+        };
+        let mut entries = match retry_request(read_entries).await {
             Ok(entries) => entries,
             Err(error @ ClientError::ConflictingChains(_)) => return Err(error.into()),
             Err(rollback) => {
@@ -109,6 +123,18 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the next page of `query`, which may be empty, and advances its cursor.
+async fn read_matches(
+    client: &FederationClient,
+    query: &mut EntryQuery,
+    limit: usize,
+) -> Result<Vec<Entry>, ClientError> {
+    query.limit = limit;
+    let matches = client.fetch_match_page(query).await?;
+    query.from = Some(matches.next);
+    Ok(matches.entries)
 }
 
 /// Repeats `request` after every error that is not final.

@@ -13,7 +13,7 @@ use std::io::{BufRead, Read};
 pub fn start_cluster(server_count: usize) -> TestCluster {
     TestCluster::start_with(server_count, |spec| {
         spec.test_account_count = 3;
-        (spec.parameters.stripe_entry_count, spec.parameters.segment_bytes) = (16, 16 << 10);
+        spec.parameters.stripe_entry_count = 16;
     })
 }
 
@@ -51,6 +51,7 @@ fn read_pages(cluster: &TestCluster, query: &str, mut from: Value, end: u64) -> 
             cluster.get_json(index, &format!("/v1/entries?{query}&limit=7&from={from_text}"));
         assert_eq!(reply.status, 200, "{reply:?}");
         entries.extend(reply.body["entries"].as_array().unwrap().clone());
+        assert!(reply.body["next"] != from || from == end, "{reply:?}");
         // The page after the last one is empty, and keeps its cursor.
         if std::mem::replace(&mut from, reply.body["next"].clone()) == end {
             break;
@@ -66,7 +67,8 @@ async fn filtered_pages_move_between_servers_in_both_orders() {
     let log: Vec<_> =
         fill_log(&cluster).await.iter().map(|it| json!(JsonEntry::from(it))).collect();
     let account = format_account(1);
-    let cases: [(String, &dyn Fn(&Value) -> bool); 6] = [
+    type Predicate<'a> = &'a dyn Fn(&Value) -> bool;
+    let cases: [(String, Predicate); 6] = [
         ("day=0".into(), &|_| true),
         ("day=1".into(), &|_| false),
         (format!("account={account}"), &|it| it["event"]["account"] == account),
@@ -153,6 +155,7 @@ fn read_until_caught_up(reply: &mut OpenReply, next: u64) -> Vec<u64> {
     let mut positions = Vec::new();
     loop {
         let (id, data) = read_event(reply);
+        assert!(data["next"].as_u64() <= Some(next), "{data}");
         let position = data["position"].as_u64();
         assert_eq!(id, position.or(data["next"].as_u64().map(|next| next - 1)));
         positions.extend(position);
@@ -230,4 +233,46 @@ async fn a_server_refuses_only_new_events_of_listed_accounts() {
         "account_refused",
         "refuses the account",
     );
+}
+
+#[tokio::test]
+async fn the_client_and_tail_verify_matches() {
+    use crate::support::command::run_rampart;
+    use rampart_client::EntryQuery;
+    use rampart_types::api::{EntryFilter, Order};
+    let cluster = start_cluster(1);
+    let (log, client) = (fill_log(&cluster).await, cluster.connect_federation(&cluster.get_urls()));
+    // Account 3 is unknown, so its entries are stubs.
+    for account_index in [1, 3] {
+        let account = AccountSigner::for_test_account(account_index).get_account_key();
+        let filter = EntryFilter { account: Some(account), ..EntryFilter::default() };
+        let expected: Vec<_> = log.iter().rev().filter(|it| filter.matches(it)).cloned().collect();
+        let mut query =
+            EntryQuery { filter, order: Order::Descending, limit: 60, ..Default::default() };
+        let first = client.fetch_entries(&query).await.unwrap();
+        query.from = Some(first.next);
+        let second = client.fetch_entries(&query).await.unwrap();
+        assert_eq!((first.is_complete, second.is_complete), (false, true));
+        assert!([first.entries, second.entries].concat() == expected);
+
+        let url = cluster.get_url(0);
+        let command =
+            format!("tail --server {url} --json --account {account} --from 1 --count 100");
+        let output = run_rampart(cluster.get_directory(), &command).expect_success();
+        let positions =
+            output.lines().map(|line| line.parse::<Value>().unwrap()["position"].as_u64());
+        assert!(positions.eq(expected.iter().rev().map(|entry| Some(entry.position.0))));
+    }
+    assert!(client.fetch_entries(&EntryQuery::default()).await.unwrap().entries == log[..100]);
+
+    let mut page =
+        cluster.connect_server(0).get_matches(&EntryQuery::default()).await.unwrap().body;
+    page.positions[99] = Position(101);
+    assert!(page.verify_inclusion(&cluster.federation.id).is_err());
+    for (option, cause) in
+        [("--kind posts", "expected one of"), ("--day 0 --print-cursors", "cannot be used")]
+    {
+        let command = format!("tail --server {} {option}", cluster.get_url(0));
+        run_rampart(cluster.get_directory(), &command).expect_failure(2, cause);
+    }
 }

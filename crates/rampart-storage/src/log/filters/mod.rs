@@ -51,6 +51,25 @@ impl FilterIndex {
     }
 }
 
+impl Log {
+    /// Durably overwrites the columns of the stripe of `position`, which hold some bits of a hash of
+    /// its erased body (E6). The next read recomputes them.
+    pub(super) fn erase_filter_columns(&self, position: Position) -> io::Result<()> {
+        let (first_position, _) = self.segments.find_bounds(position)?;
+        let row_count = self.filters.stripe_entry_count;
+        let (stripe_index, length) =
+            ((position.0 - first_position.0) / row_count, columns::get_block_bytes(row_count));
+        *self.filters.tail.lock() = Default::default();
+        match self.disk.open_file(&format_file_name(COLUMNS_PREFIX, first_position)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|file| {
+                file.write_at(stripe_index * length, &vec![0; length as usize])?;
+                file.sync()
+            }),
+        }
+    }
+}
+
 /// Reads the indexes of one segment, and recomputes missing columns. All ranges hold leaf indexes.
 struct SegmentIndex<'a, 'b> {
     log: &'a Log,
