@@ -34,7 +34,6 @@ The download's time includes the start, and the upstreams' time includes their i
 ## What was wrong first
 
 - An upstream whose certificate had unknown signers counted as connected while the ledger asked for its chain. One of another federation could so make a mirror `current`. Its label now confirms nothing.
-- `bench` refused a cluster with more servers than its genesis file.
 
 ## Open
 

@@ -123,16 +123,29 @@ impl Poller<'_> {
             self.send_link_event(index, LinkEvent::RoundTrip(now - replied_at));
             self.send_link_event(index, LinkEvent::Connected);
         }
+        let mut has_unknown_signers = false;
         if let Some(certificate) = certificate {
             if self.handle.get_chain().has_committee(&certificate.checkpoint.committee_digest) {
                 self.raise_target(certificate).await?;
             } else {
+                has_unknown_signers = true;
                 // The ledger fetches the chain, and a later poll verifies the certificate.
                 let request = LedgerRequest::Observe(ServerIndex(index as u16), certificate);
                 self.handle.0.inboxes.ledger.push(LedgerInput::Request(request).into());
             }
         }
-        upstreams.table.lock().record_reply(index, reply.label, complete_until, now);
+        let mut table = upstreams.table.lock();
+        // The positions of another federation must confirm nothing.
+        table.record_reply(
+            index,
+            reply.label,
+            complete_until.filter(|_| !has_unknown_signers),
+            now,
+        );
+        if has_unknown_signers {
+            table.record_unknown_signers(index);
+        }
+        drop(table);
         publish_status(self.handle);
         Ok(())
     }

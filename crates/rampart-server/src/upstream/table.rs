@@ -76,6 +76,12 @@ impl UpstreamTable {
         (self.states[index].label, self.states[index].error) = (None, Some(error));
     }
 
+    /// The upstream stays connected, because its chain may explain them.
+    pub(super) fn record_unknown_signers(&mut self, index: usize) {
+        let error = "its certificate has unknown signers; it may belong to another federation";
+        self.states[index].error = Some(error.to_owned());
+    }
+
     /// Confirms the claims up to `position`, which the mirror serves.
     pub(super) fn confirm_claims(&mut self, position: Position) {
         for UpstreamState { claims, confirmed_at, .. } in &mut self.states {

@@ -75,3 +75,11 @@ fn one_upstream_cannot_keep_a_mirror_current_on_an_old_log() {
     mirror.wait_for_cause("upstream_failed");
     mirror.expect_entry(&save_event(&cluster, &cluster.get_url(3)));
 }
+
+#[test]
+fn an_upstream_of_another_federation_confirms_nothing() {
+    let (cluster, other_cluster) = (TestCluster::start(1, 1), TestCluster::start(1, 0));
+    let mirror = TestMirror::start(&cluster, &other_cluster.get_urls());
+    let status = mirror.wait_for_cause("upstream_failed");
+    assert!(status["state"] != "current" && status["staleness_ms"].is_null(), "{status}");
+}

@@ -100,7 +100,7 @@ export function renderUpstreams({ peers }, { upstreams }) {
   for (const panel of document.querySelectorAll("[data-role]")) panel.hidden = (panel.dataset.role === "mirror") !== upstreams.length > 0;
   setText("upstream-summary", `${peers.connected_count} of ${peers.total_count} connected · a majority is ${peers.required_count}`);
   const describeUpstream = ({ url, label, error }) =>
-    `${url}: ${label ? `${label.state} at position ${formatNumber(label.committed_position)}` : (error ?? "connecting")}`;
+    `${url}: ${error ?? (label ? `${label.state} at position ${formatNumber(label.committed_position)}` : "connecting")}`;
   setText("upstreams", upstreams.map(describeUpstream).join("\n"));
 }
 
