@@ -2,9 +2,9 @@
 
 mod support;
 
-use rampart_client::{ClientError, FederationClient, ServerClient, SubmitOutcome};
+use rampart_client::{ClientError, EntryQuery, FederationClient, ServerClient, SubmitOutcome};
 use rampart_server::{Config, Home};
-use rampart_types::api::ErrorCode;
+use rampart_types::api::{EntryFilter, ErrorCode, Order};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Position};
 use std::{ops::Range, time::Duration};
@@ -95,6 +95,14 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
         ),
     ];
     assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 3]);
+    // A filtered page ends at the first stored entry, and the next one is refused.
+    let filter = EntryFilter { account: Some(event.get_header().account), ..Default::default() };
+    let mut query = EntryQuery { filter, order: Order::Descending, ..Default::default() };
+    let page = runtime.block_on(server.get_matches(&query)).unwrap().body;
+    assert!(page.positions.is_empty() && (2000..6000).contains(&page.next.0), "{}", page.next);
+    query.from = Some(Position(1000));
+    let error = runtime.block_on(server.get_matches(&query)).err().unwrap();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryPruned));
     assert_eq!(probe.fetch_http_status(&format!("/v1/events/{}", event.get_id())), 404);
     assert!(
         runtime.block_on(server.get_account(&event.get_header().account)).unwrap().body.is_some()
@@ -116,6 +124,7 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     let server = ServerClient::new(&cluster.get_url(3)).unwrap();
     runtime.block_on(server.submit(event, Duration::from_secs(30))).unwrap();
     assert!(home.get_data_directory().join("shard-0-0").exists());
+    assert_eq!(runtime.block_on(server.get_matches(&query)).unwrap().body.positions.len(), 1);
     let report =
         run_rampart(cluster.get_directory(), "audit --json --home server-3").expect_json(0);
     assert_eq!(report["first_position"], 1);

@@ -22,6 +22,8 @@ pub struct FilterIndexer {
     next_leaf_index: u64,
     /// The first leaf indexes of the complete segments whose postings have not been checked.
     unchecked_segments: Vec<u64>,
+    /// The first leaf index of the log at the last step. A backfill adds older segments.
+    first_leaf_index: u64,
     build: Option<PostingsBuild>,
     /// The segment of the last build. The next one is an older one, so a failure blocks no other.
     last_built_segment: u64,
@@ -42,6 +44,7 @@ impl LogMaintenance {
             log: self.0.clone(),
             next_leaf_index: unchecked_segments.pop().unwrap_or_default(),
             unchecked_segments,
+            first_leaf_index: self.0.segments.get_first_position().0 - 1,
             build: None,
             last_built_segment: 0,
             paused_until: Duration::ZERO,
@@ -85,6 +88,11 @@ impl FilterIndexer {
 
     fn advance_postings(&mut self, tree: &mut NodeReader, log_size: Position) -> LogResult<bool> {
         let (log, first_leaf_index) = (&*self.log, self.log.segments.get_first_position().0 - 1);
+        let old_first_leaf_index = std::mem::replace(&mut self.first_leaf_index, first_leaf_index);
+        if first_leaf_index < old_first_leaf_index {
+            let starts = log.segments.list_first_positions().into_iter().map(|it| it.0 - 1);
+            self.unchecked_segments.extend(starts.take_while(|it| *it < old_first_leaf_index));
+        }
         let Some(mut build) = self.build.take() else {
             if let Some(leaf_index) = self.unchecked_segments.pop() {
                 if leaf_index >= first_leaf_index {

@@ -75,13 +75,17 @@ impl LogReader {
             let mut cost = 0;
             while !search.remaining.is_empty() {
                 let leaf_index = search.select_next(&search.remaining);
+                // A descending search returns what it has, and the next one reports the pruned part.
+                if cost > 0 && leaf_index + 1 < log.segments.get_first_position().0 {
+                    break;
+                }
                 let mut index = SegmentIndex::open(log, tree, leaf_index, tip.get_log_size())?;
                 index.cost = cost;
                 search.search_segment(&mut index)?;
                 if search.is_at_limit(&index) {
                     break;
                 }
-                cost = index.cost;
+                cost = index.cost + 1;
             }
             Ok(())
         })?;
