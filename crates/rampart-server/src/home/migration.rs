@@ -60,6 +60,9 @@ impl Home {
         federation: &Federation,
         report_progress: ProgressHandler,
     ) -> Result<Option<LogReport>> {
+        if !self.has_member_keys() && self.find_old_format(federation)?.is_none() {
+            return Ok(None);
+        }
         let keys = self.read_member_keys()?;
         let server = super::derive_identity(federation, &keys);
         let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;

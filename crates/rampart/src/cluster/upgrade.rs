@@ -150,7 +150,7 @@ fn copy_blocks(id: &FederationId, source: &LogStore, destination: &mut LogStore)
 }
 
 fn open_storage(home: &Home) -> Result<Storage> {
-    home.open_storage(&home.read_federation()?, &home.read_secrets()?, &home.read_config()?)
+    home.open_storage(&home.read_federation()?, home.read_member_keys()?, &home.read_config()?)
 }
 
 /// Returns `None` for an empty or unreadable log, which its server reports and downloads again.

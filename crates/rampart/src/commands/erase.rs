@@ -122,7 +122,7 @@ fn remove_bodies(
                 let config = home.read_config()?;
                 let storage = match home.is_mirror(&config) {
                     true => home.open_mirror_storage(federation, &config)?,
-                    false => home.open_storage(federation, &home.read_secrets()?, &config)?,
+                    false => home.open_storage(federation, home.read_member_keys()?, &config)?,
                 };
                 while storage.maintenance.run_step()? {}
             }
