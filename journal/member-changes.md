@@ -35,7 +35,13 @@ A development build on loopback, at a load average above 100 on 32 cores, went f
 A client with only the genesis file verified every receipt. Its longest wait was 5.7 s while leaving servers held their pending submissions
 until the timeout, and 0.98 s once they answered with 202.
 
+`bench --rate 3000 --seconds 30` on 10 such servers, at a load average of 430, ran during two additions and two removals.
+It saved all 90,116 events, and the slowest took 1.3 s. No run on a quiet machine or with more servers exists.
+
+`simulate --member-changes` passed the seeds 1000 to 1299.
+
 ## Open
 
-- Each stored copy of the control state repeats the coin's dealings, which have about 12 MB at 400 members.
-- Bans and exclusions end at a switch.
+- Each stored copy of the control state repeats the coin's dealings. That is about 12 MB for every 225,000 entries at 400 members.
+- Bans and exclusions end at a switch. Their proofs are vertices of the old DAG, which a joiner cannot verify, and a server suspects
+  peers that reference an author whom it excludes.

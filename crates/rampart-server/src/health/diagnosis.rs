@@ -6,6 +6,7 @@ use crate::{PEER_PROTOCOL_VERSION, ServerHandle};
 use rampart_core::{
     Timestamp,
     consensus::{Admission, ResumeCause},
+    ledger::control::Stage,
 };
 use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
 use std::{collections::BTreeMap, time::Duration};
@@ -28,6 +29,7 @@ pub(super) fn diagnose_server(
     } else {
         diagnosis.check_consensus();
         diagnosis.check_membership();
+        diagnosis.check_proposals();
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
@@ -153,6 +155,36 @@ impl Diagnosis<'_> {
             _ => return,
         };
         self.add_cause(code, message);
+    }
+
+    fn check_proposals(&mut self) {
+        let Some(state) = self.handle.get_control_state() else { return };
+        let Some(own_index) =
+            self.handle.get_member_id().and_then(|id| state.get_configuration().find_member(&id))
+        else {
+            return;
+        };
+        let proposals = state.get_proposals().values();
+        let unvoted_count = proposals
+            .clone()
+            .filter(|it| {
+                it.progress.stage == Stage::Voting
+                    && !(it.yes_votes | it.no_votes).contains(own_index)
+            })
+            .count();
+        if unvoted_count > 0 {
+            let message = format!(
+                "this member has not voted on {unvoted_count} of the open proposals; see `rampart proposal list`"
+            );
+            self.add_cause(CauseCode::VoteRequested, message);
+        }
+        let mut progress = proposals
+            .map(|it| &it.progress)
+            .chain(state.get_requests().values().map(|it| &it.progress));
+        if progress.any(|it| it.is_passed() && it.abort_count > 0) {
+            let message = "a change has timed out before a quorum of its members was ready, and is retried; see `rampart proposal list`";
+            self.add_cause(CauseCode::ChangeStalled, message);
+        }
     }
 
     fn check_resume(&mut self) {

@@ -83,6 +83,7 @@ define_cause_codes! {
     Removed = "removed", Warning;
     /// The member lacks its share of the coin key.
     ShareMissing = "share_missing", Warning;
+    ChangeStalled = "change_stalled", Warning;
     /// Some peers are in another epoch.
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
     /// Some upstreams of a mirror do not answer, or send invalid certificates.
@@ -113,6 +114,7 @@ define_cause_codes! {
     LowDiskSpace = "low_disk_space", Warning;
     /// The server cannot store its shard or a snapshot, and so submits no `seal` record.
     SealingDelayed = "sealing_delayed", Warning;
+    VoteRequested = "vote_requested", Info;
     /// The day's hash chain takes this server longer than `day_min_duration_ms`.
     SlowProver = "slow_prover", Warning;
     /// This server signed the end of the day long ago, and a quorum has not.

@@ -9,7 +9,11 @@ use rampart_types::{EventKind, crypto::AccountSigner};
 use serde_json::Value;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{collections::BTreeMap, sync::Arc, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    thread,
+};
 
 /// Server `i` has the home `server-i`. The founders come first.
 pub struct TestFederation {
@@ -23,8 +27,17 @@ pub struct TestFederation {
 impl TestFederation {
     /// Starts the founders, and reserves the ports of the others.
     pub fn start(founder_count: usize, server_count: usize) -> Self {
+        Self::start_with_day_duration(founder_count, server_count, 4000)
+    }
+
+    pub fn start_with_day_duration(
+        founder_count: usize,
+        server_count: usize,
+        day_min_duration_ms: u64,
+    ) -> Self {
         let cluster = TestCluster::start_with(founder_count, |spec| {
-            (spec.test_account_count, spec.parameters.day_min_duration_ms) = (1, 4000);
+            (spec.test_account_count, spec.parameters.day_min_duration_ms) =
+                (1, day_min_duration_ms);
         });
         let ports = find_free_ports(2 * server_count).unwrap();
         let mut urls = cluster.get_urls();
@@ -116,6 +129,40 @@ impl TestFederation {
         voters[1..].iter().for_each(|voter| _ = self.run_as(*voter, &vote).expect_success());
     }
 
+    /// Stops `members`, runs all steps of a resume with them, and starts them again.
+    pub fn resume_members(&mut self, members: &[usize]) {
+        // A member that lacks the last entries could not sign the plan.
+        let list_positions = || -> BTreeSet<_> {
+            let get_position = |it: &usize| {
+                self.wait_for_status(*it, "state", "current")["committed_position"]
+                    .as_u64()
+                    .unwrap()
+            };
+            members.iter().map(get_position).collect()
+        };
+        wait_until("the log stops growing", || {
+            let positions = list_positions();
+            std::thread::sleep(Duration::from_secs(1));
+            positions.len() == 1 && positions == list_positions()
+        });
+        members.iter().for_each(|index| self.kill(*index));
+        let run_step =
+            |step, index: &usize| self.run_as(*index, &format!("resume {step} --dir resume"));
+        members.iter().for_each(|it| _ = run_step("export", it).expect_success());
+        assert!(members.iter().any(|it| run_step("plan", it).exit_code == Some(0)));
+        for step in ["sign", "finish"] {
+            members.iter().for_each(|it| _ = run_step(step, it).expect_success());
+        }
+        members.iter().for_each(|index| self.start_server(*index));
+    }
+
+    /// Waits until the status of server `index` has the cause `code`.
+    pub fn wait_for_cause(&self, index: usize, code: &str) {
+        wait_until(&format!("server {index} reports {code}"), || {
+            self.run(&format!("status --json --server {}", self.urls[index])).stdout.contains(code)
+        });
+    }
+
     /// Saves the chain of server `index` as `chain.json`.
     pub fn save_chain(&self, index: usize) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -149,7 +196,7 @@ impl Load {
         let submit_events = async move {
             let (signer, mut receipts) = (AccountSigner::for_test_account(0), Vec::new());
             while !should_stop.load(Relaxed) {
-                let Ok(event) = client.sign_event(&signer, EventKind::Vote, b"").await else {
+                let Ok(event) = client.sign_event(&signer, EventKind::Vote, b"x").await else {
                     continue;
                 };
                 let deadline = Instant::now() + crate::support::TIMEOUT;

@@ -91,6 +91,12 @@ fn four_servers_become_seven_then_four_then_a_disjoint_set_under_load() {
     assert_eq!(committees.len(), 4);
     federation.kill(10);
     federation.run_as(10, "audit").expect_success();
+    // A joiner and a removed founder have no `keys/server.json`.
+    let position = receipts[0].1.entry.position;
+    for index in [10, 0] {
+        federation.run_as(index, &format!("erase --position {position}")).expect_success();
+    }
+    federation.run(&format!("migrate --home {}", mirror.home)).expect_success();
 }
 
 #[test]
@@ -153,7 +159,8 @@ fn members_rotate_keys_behind_an_operator_key_and_leave() {
 
 #[test]
 fn later_members_resume_and_a_joiner_follows_their_epoch() {
-    let mut federation = TestFederation::start(4, 7);
+    // A day that ends while the members stop would give them logs of different lengths.
+    let mut federation = TestFederation::start_with_day_duration(4, 7, 600_000);
     (4..7).for_each(|index| federation.start_joiner(index, ""));
     federation.pass_proposal(
         &[1, 2, 3],
@@ -165,21 +172,7 @@ fn later_members_resume_and_a_joiner_follows_their_epoch() {
     federation.wait_for_status(0, "role", "removed");
     federation.kill(0);
     federation.run_as(0, "resume export --dir resume").expect_failure(1, "is no member");
-    members.iter().for_each(|index| federation.kill(*index));
-    let run_step = |step, indexes: &[usize]| {
-        indexes.iter().for_each(|it| {
-            _ = federation.run_as(*it, &format!("resume {step} --dir resume")).expect_success()
-        })
-    };
-    run_step("export", &members);
-    assert!(
-        members
-            .iter()
-            .any(|it| federation.run_as(*it, "resume plan --dir resume").exit_code == Some(0))
-    );
-    run_step("sign", &members);
-    run_step("finish", &members);
-    members.iter().for_each(|index| federation.start_server(*index));
+    federation.resume_members(&members);
     federation.wait_for_members(&members, 1);
     federation.pass_proposal(&[4, 5, 1], &format_additions(&[6]));
     federation.wait_for_members(&[1, 3, 4, 5, 6], 2);
@@ -215,4 +208,43 @@ fn cluster_add_and_remove_change_the_members_of_a_development_cluster() {
     });
     run("down").expect_success();
     result.unwrap();
+}
+
+#[test]
+fn a_key_generation_continues_after_a_resume() {
+    let mut federation = TestFederation::start_with_day_duration(4, 8, 600_000);
+    for index in 4..8 {
+        federation.start_joiner(index, "");
+        federation.kill(index);
+    }
+    federation.pass_proposal(&[0, 1, 2], &format_additions(&[4, 5, 6, 7]));
+    // At most 5 of the 8 next members run at once, and their quorum is 6.
+    for index in 4..8 {
+        federation.start_server(index);
+        wait_until("the joiner has announced its key", || {
+            let list = federation.run_as(0, "proposal list --json").expect_json(0);
+            let progress = list["proposals"][0].to_string();
+            !progress.contains(&format!(r#"\"server-{index}\""#)) && !progress.contains("yes votes")
+        });
+        federation.kill(index);
+    }
+    save_event(&federation.cluster, &federation.urls[0]);
+    let list = federation.run_as(0, "proposal list --json").expect_json(0);
+    assert!(list["pending_change"].is_object(), "{list}");
+    federation.resume_members(&[0, 1, 2, 3]);
+    federation.wait_for_members(&[0, 1, 2, 3], 0);
+    (4..8).for_each(|index| federation.start_server(index));
+    federation.wait_for_members(&[0, 1, 2, 3, 4, 5, 6, 7], 1);
+    save_event(&federation.cluster, &federation.urls[7]);
+}
+
+#[test]
+fn members_report_a_missing_vote_and_a_change_that_has_timed_out() {
+    let federation = TestFederation::start_with_day_duration(4, 4, 500);
+    federation.pass_proposal(&[0], "--set gc_depth=50");
+    federation.wait_for_cause(1, "vote_requested");
+    let status = federation.wait_for_status(0, "state", "current").to_string();
+    assert!(!status.contains("vote_requested") && !status.contains("change_stalled"), "{status}");
+    federation.pass_proposal(&[1, 2, 3], "--protocol-version 1000");
+    federation.wait_for_cause(0, "change_stalled");
 }
