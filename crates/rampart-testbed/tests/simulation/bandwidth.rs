@@ -160,6 +160,12 @@ fn bursts_above_the_default_author_rates_cause_no_refusal() {
     assert_no_refusal("--rate 1830 --burst-factor 2 --seconds 20");
 }
 
+/// The mean load is 109% of the default author rates, and the queues hold 3 s of that excess.
+#[test]
+fn a_short_load_above_the_default_author_rates_causes_no_refusal() {
+    assert_no_refusal("--rate 2400 --burst-factor 2 --seconds 3");
+}
+
 /// The links carry this mean load, but it is 109% of the default author rates.
 #[test]
 #[should_panic(expected = "known issue X4")]

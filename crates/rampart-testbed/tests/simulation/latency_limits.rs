@@ -119,6 +119,16 @@ fn commits_take_under_5_seconds_while_flooders_leave_f_servers_without_their_bat
     }
 }
 
+/// If the acknowledgement window waits for a quorum, and so for the slowest server, 10 to 14% are refused.
+#[test]
+fn a_slow_server_beside_liars_that_acknowledge_nothing_closes_no_window() {
+    for seed in 1..4 {
+        let arguments = "--uplink-mbit 15.5 --poll-delay-ms 50 --loss-percent 1.2 --cpu-percent 10";
+        let attack = "--behaviour equivocate-in-turn,no-acks,drop-retries --onset-round 26";
+        assert_latency(&format!("{PEAK_ARGUMENTS} {arguments} {attack} --seed {seed}"), 1);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue K25")]
 fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {

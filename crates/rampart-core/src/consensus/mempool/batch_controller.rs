@@ -334,6 +334,12 @@ impl BatchController {
         self.uplink_bucket.spend(byte_count / count_recipients(view), view.now);
     }
 
+    /// Records that a majority acknowledges an own batch. Beside `f` peers that acknowledge nothing, its
+    /// quorum needs the slowest honest server. Smaller batches seldom shorten that server's lag.
+    pub fn observe_majority(&mut self, header: BatchHeader) {
+        self.unacknowledged.extend_deadline(header, self.get_time());
+    }
+
     /// Records that a quorum acknowledges an own batch.
     pub fn observe_acknowledged(&mut self, header: BatchHeader) {
         self.unacknowledged.complete_batch(header, self.get_time());

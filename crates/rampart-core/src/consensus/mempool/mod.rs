@@ -298,11 +298,18 @@ impl Mempool {
     }
 
     fn adjust_batch_limits(&mut self, view: &View) {
-        let (own_index, quorum) = (view.context.own_index, view.get_committee().get_quorum());
-        let is_acknowledged =
-            |(round, _): &(Round, _)| view.dag.count_acknowledgers(*round, own_index) >= quorum;
-        if let Some((_, header)) = self.own_batches.iter_proposals().rfind(is_acknowledged) {
+        let (own_index, committee) = (view.context.own_index, view.get_committee());
+        let find_acknowledged = |min_count| {
+            let is_acknowledged = |(round, _): &(Round, _)| {
+                view.dag.count_acknowledgers(*round, own_index) >= min_count
+            };
+            self.own_batches.iter_proposals().rfind(is_acknowledged).map(|(_, header)| header)
+        };
+        if let Some(header) = find_acknowledged(committee.get_quorum()) {
             self.controller.observe_acknowledged(header);
+        }
+        if let Some(header) = find_acknowledged(committee.get_majority()) {
+            self.controller.observe_majority(header);
         }
         self.controller.adjust_limits(view);
     }

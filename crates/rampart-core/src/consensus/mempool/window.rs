@@ -11,6 +11,8 @@ use std::{collections::VecDeque, time::Duration};
 pub(super) struct Window {
     in_flight: VecDeque<(BatchHeader, Timestamp)>,
     in_flight_bytes: usize,
+    /// The batches that entered up to this time are late only after twice `target_delay`.
+    extended_until: Option<Timestamp>,
     completed: RecentBytes,
     target_delay: Duration,
     /// The smallest size under congestion, and the smallest while the capacity is unknown.
@@ -85,13 +87,26 @@ impl Window {
         let cutoff = now.saturating_sub(target_delay);
         (self.target_delay, self.initial_bytes) = (target_delay, initial_bytes);
         self.completed.expire_samples(cutoff);
-        self.is_congested |= self.in_flight.front().is_some_and(|(_, sent_at)| *sent_at < cutoff);
+        let is_late = |(_, sent_at): &(_, Timestamp)| {
+            let is_extended = Some(*sent_at) <= self.extended_until;
+            now - *sent_at > if is_extended { target_delay * 2 } else { target_delay }
+        };
+        self.is_congested |= self.in_flight.iter().take_while(|it| it.1 < cutoff).any(is_late);
     }
 
     /// Counts the first proposal of a batch.
     pub fn add_batch(&mut self, header: BatchHeader, now: Timestamp) {
         self.in_flight.push_back((header, now));
         self.in_flight_bytes += header.size as usize;
+    }
+
+    /// Doubles the time after which a batch and all earlier ones are late, unless it is late already.
+    pub fn extend_deadline(&mut self, header: BatchHeader, now: Timestamp) {
+        if let Some((_, sent_at)) = self.in_flight.iter().rfind(|(sent, _)| *sent == header)
+            && now - *sent_at < self.target_delay
+        {
+            self.extended_until = Some(*sent_at);
+        }
     }
 
     /// Removes a batch that has completed the stage, and all earlier ones: those wait in no queue.
@@ -112,6 +127,19 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_timely_extension_doubles_the_delay_that_shows_congestion() {
+        let (header, delay) = (BatchHeader::compute(&[0; 200]), Duration::from_secs(3));
+        let results = [(2, 5), (2, 7), (4, 5)].map(|(extension_seconds, seconds)| {
+            let mut window = Window::new(30, delay);
+            window.add_batch(header, Timestamp::ZERO);
+            window.extend_deadline(header, Duration::from_secs(extension_seconds));
+            window.advance_to(Duration::from_secs(seconds), delay, 0);
+            window.get_capacity().is_some()
+        });
+        assert_eq!(results, [false, true, true]);
+    }
 
     #[test]
     fn one_completion_removes_every_entry_of_a_header() {

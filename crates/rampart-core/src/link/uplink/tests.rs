@@ -471,19 +471,23 @@ fn many_requesters_get_few_vertices_in_a_turn_and_lose_no_request() {
 
 #[test]
 fn paused_peers_get_the_bytes_of_their_batches_as_replies() {
-    let [unpaused_percent, paused_percent] = [1, 134].map(|first_recipient| {
-        let mut driver = Driver::new();
-        driver.start_flood(1..=133, TrafficClass::History, 32 << 10);
-        for _ in 0..50 {
-            let batch = [build_message(TrafficClass::OwnBatch, 3200)];
-            driver.scheduler.push_messages(driver.now, build_set(first_recipient..400), &batch);
-            driver.run_for(ROUND_INTERVAL);
-        }
-        driver.compute_percent(1..=133, TrafficClass::History)
-    });
-    // The omitted batches are 8.5% of the uplink. Larger batches would also lower the limit (U3).
-    let extra_percent = paused_percent - unpaused_percent;
-    assert!((7.0..=9.0).contains(&extra_percent), "{unpaused_percent}%, {paused_percent}%");
+    // The omitted batches are 8.5% and 10.6% of the uplink.
+    for (batch_bytes, omitted_percent) in [(3200, 8.5), (4000, 10.6)] {
+        let [unpaused_percent, paused_percent] = [1, 134].map(|first_recipient| {
+            let mut driver = Driver::new();
+            driver.start_flood(1..=133, TrafficClass::History, 32 << 10);
+            for _ in 0..50 {
+                let batch = [build_message(TrafficClass::OwnBatch, batch_bytes)];
+                driver.scheduler.push_messages(driver.now, build_set(first_recipient..400), &batch);
+                driver.run_for(ROUND_INTERVAL);
+            }
+            driver.compute_percent(1..=133, TrafficClass::History)
+        });
+        let message = format!("{batch_bytes}: {unpaused_percent}%, {paused_percent}%");
+        assert!(paused_percent - unpaused_percent >= omitted_percent - 1.5, "{message}");
+        // Own batches can lower the limit on other replies below a third (U3), but never raise it.
+        assert!(paused_percent <= 100.0 / 3.0 + omitted_percent + 0.5, "{message}");
+    }
 }
 
 /// Keeps the queue of peer 1 full of repair requests for 20 s, beside requests of `classes`.
