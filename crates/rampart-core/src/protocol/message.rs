@@ -48,6 +48,14 @@ pub struct Envelope {
     pub class: TrafficClass,
 }
 
+/// The size of the replies that one peer may send.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplyBytes {
+    pub total: usize,
+    /// The part that is no history.
+    pub consensus: usize,
+}
+
 impl Envelope {
     /// Returns an envelope of this server's own traffic: control messages and its batches.
     pub fn new(recipients: ServerSet, messages: Vec<Message>) -> Self {
@@ -60,7 +68,7 @@ impl Envelope {
     }
 
     /// Returns the expected size of one recipient's replies. Small ones count as 0.
-    pub fn estimate_reply_bytes(&self) -> usize {
+    pub fn estimate_reply_bytes(&self) -> ReplyBytes {
         use ConsensusMessage::*;
         let estimate_bytes = |message: &Message| match message {
             Message::Consensus(message) => match message.get_untagged() {
@@ -78,7 +86,12 @@ impl Envelope {
             }
             _ => 0,
         };
-        self.messages.iter().map(estimate_bytes).sum()
+        let consensus_messages =
+            self.messages.iter().filter(|it| matches!(it, Message::Consensus(_)));
+        ReplyBytes {
+            total: self.messages.iter().map(estimate_bytes).sum(),
+            consensus: consensus_messages.map(estimate_bytes).sum(),
+        }
     }
 
     /// Returns the class of `message`, which is one of `messages`.

@@ -3,7 +3,7 @@
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, SharedMessage, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
-use super::tcp::read_retransmitted_bytes;
+use super::tcp::{read_retransmitted_bytes, resize_receive_buffer};
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use rampart_core::link::{ReadLimiter, UplinkScheduler};
@@ -80,6 +80,7 @@ impl LinkContext {
     /// Queues a request for its turn, and gives any other message to its machine.
     fn receive_message(&mut self, sender: ServerIndex, message: Message, byte_count: usize) {
         self.counters.count_received_message(&message, byte_count);
+        self.limiter.charge_message(sender, &message, byte_count, self.now);
         let Some(class) = message.get_reply_class() else {
             return self.inbound.push_message(sender, message, byte_count);
         };
@@ -141,6 +142,8 @@ pub(super) struct Link {
     /// The retransmitted bytes that have been counted.
     retransmitted_bytes: u64,
     retransmission_check_at: Timestamp,
+    /// The last result of [`ReadLimiter::is_flooding`].
+    is_flooding: bool,
 }
 
 impl Link {
@@ -169,6 +172,7 @@ impl Link {
             unsent_pong: None,
             round_trip_samples: [Duration::MAX; ROUND_TRIP_SAMPLE_COUNT],
             retransmitted_bytes: 0,
+            is_flooding: false,
             retransmission_check_at: Timestamp::ZERO,
         }
     }
@@ -292,6 +296,10 @@ impl Link {
         context.peers.set_responsive(self.peer, true);
         context.counters.received_bytes.inc_by(byte_count as u64);
         context.limiter.charge_read(self.peer, byte_count, context.now);
+        let is_flooding = context.limiter.is_flooding(self.peer, self.is_flooding, context.now);
+        if std::mem::replace(&mut self.is_flooding, is_flooding) != is_flooding {
+            resize_receive_buffer((&self.socket).into(), context.settings.read_rates, is_flooding)?;
+        }
         let mut ciphertext = &context.read_buffer[..byte_count];
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {

@@ -33,7 +33,7 @@ use event_loop::EventLoop;
 use frame::{SharedMessage, encode_message};
 use handshake::{Connection, Identity};
 use rampart_core::link::{OutgoingMessage, PeerDirectory};
-use rampart_core::protocol::Envelope;
+use rampart_core::protocol::{Envelope, ReplyBytes};
 use rampart_types::{Federation, MemberId, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -63,7 +63,7 @@ enum Command {
         recipients: ServerSet,
         messages: Vec<OutgoingMessage<SharedMessage>>,
         /// The expected size of each recipient's replies.
-        reply_bytes: usize,
+        reply_bytes: ReplyBytes,
     },
     CompleteAnswers(ServerSet),
     AddLink {

@@ -10,8 +10,29 @@ use std::io;
 const MAX_UNSENT_KERNEL_BYTES: u32 = 32 << 10;
 /// The link rate for each peer up to which sockets use Reno. That would limit
 /// faster connections: Reno reaches about 190 KB/s at 0.1% loss and a round trip of 290 ms.
-#[cfg(target_os = "linux")]
 const MAX_LIMITED_BYTES_PER_SECOND: f64 = 256e3;
+/// The receive buffers of a flooder and of a former one, in seconds of the link rate for each peer.
+/// Linux doubles them, so the windows of `f` flooders together hold under 70 ms of the downlink.
+const RECEIVE_BUFFER_SECONDS: [f64; 2] = [0.1, 2.0];
+/// The rate for each peer below which those buffers do not shrink further.
+const MIN_BUFFERED_BYTES_PER_SECOND: f64 = 62_500.0;
+/// In a smaller committee, a busy honest origin can exceed its guaranteed rate for long.
+const MIN_RESIZING_SERVER_COUNT: usize = 24;
+
+/// Shrinks or restores the TCP window of a peer. A limit on reads bounds only the mean rate, and
+/// flooders that fill their windows at the same moment overflow the downlink's queue (U5).
+pub(super) fn resize_receive_buffer(
+    socket: socket2::SockRef<'_>,
+    rates: ReadRates,
+    is_flooding: bool,
+) -> io::Result<()> {
+    let peer_rate = rates.download_bytes_per_second / rates.server_count as f64;
+    if peer_rate > MAX_LIMITED_BYTES_PER_SECOND || rates.server_count < MIN_RESIZING_SERVER_COUNT {
+        return Ok(());
+    }
+    let seconds = RECEIVE_BUFFER_SECONDS[usize::from(!is_flooding)];
+    socket.set_recv_buffer_size((peer_rate.max(MIN_BUFFERED_BYTES_PER_SECOND) * seconds) as usize)
+}
 
 /// Sets the options of a connected `socket`.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]

@@ -27,6 +27,14 @@ impl ReadLimits {
         transmission.is_read = self.limiter.allows_bytes(transmission.sender, now);
         if transmission.is_read {
             self.limiter.charge_read(transmission.sender, transmission.byte_count, now);
+            for message in &transmission.messages {
+                self.limiter.charge_message(
+                    transmission.sender,
+                    &message.payload,
+                    message.byte_count,
+                    now,
+                );
+            }
         }
         transmission.is_read
     }
