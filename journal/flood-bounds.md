@@ -69,9 +69,7 @@ on honest uplinks from 3.4% to 0 to 1.3%. Under BBR the liars' downlinks still d
 
 ## Open
 
-**Incast.** `flood,flood-forwards` from liars with three times the link has a measured p99 of 11 to 14 s, and about 37% are refused. Honest downlinks drop 2% at a mean load of 0.7 to 0.8,
-probably because the liars fill their TCP windows together. A prototype set `SO_RCVBUF` to 0.1 s of `L / n` while a peer had used over 70% of its guaranteed burst. It gave 5.6 and 5.7 s with
-under 1% refused, and 6.2 s with 8% refused at an MTU of 60,000. One run each showed no cost after a partition or at twice the peak load. It is not merged.
+**Incast.** [The bounds on a downlink](downlink-floods.md) have the later work on liars with faster links.
 
 **The combined attack has no slack at the holders.** Their uplinks are full. One modelled seed has a worst origin's p99 of 5.3 s, and prototypes refused 1 to 4% with 70 to 100 servers.
 

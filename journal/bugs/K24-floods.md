@@ -11,3 +11,5 @@ So the honest servers' own traffic is not the cause in this test. The p99 is 2.1
 
 A second mechanism may be closer to the measured runs. With the options of [K25](K25-wide-vertices-without-acknowledgements.md) and 2,000 packets a second, `flood-within-rules` has a p99 of 10.5 s, and 4.1 s with writes of 35 KB in place of 4 KiB.
 At 200 Mbit/s a write already has that size, so that is no fix for 400 servers.
+
+**Later.** [The bounds on a downlink](../downlink-floods.md) lowered the modelled test to 3.5 to 4.3 s with at most 1.6% refused. Before them, 400 real servers had a p99.9 of 5.4 s under `flood-within-rules`, all in the first 2 s.

@@ -23,3 +23,5 @@ Without the wide vertices the attack takes 5.7 to 9.1 s, and with unlimited pack
 Larger writes alone would only pass the tests: at 200 Mbit/s, where the bug was measured, a write already has 35 KB. The last row is the best lead. With 130 servers, 65 Mbit/s and 6,500 packets a second it lowered
 the p99 from 5.7 to 3.8 s, and it passed the test of K30. It is not kept, because it delays the vertices for distant peers and failed five tests, among them
 `slow_rounds_and_a_third_of_faulty_relays_…` with 5.3 s and `servers_that_are_short_of_cpu_time_…` with 5.5 s.
+
+**Later.** 400 real servers at `b594571` had a p99.9 of 4.1 s under this attack, and refused 0.01%. Only the model that is short of packets still shows it.

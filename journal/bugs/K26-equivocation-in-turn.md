@@ -21,3 +21,7 @@ Earlier attempts at that change failed four other tests; they lacked the limit o
 
 `latency_limits::…while_liars_equivocate_in_turn_and_acknowledge_nothing` is expected to fail, with a p99 of 6.2 to 10 s on three seeds.
 [K25](K25-wide-vertices-without-acknowledgements.md) has its cause in the model, and the attempts.
+
+## Later
+
+[F1](../few-twins.md) fixed the case of slow links, whose test now passes. 400 real servers at `b594571` had a p99.9 of 6.4 s and refused 13%, which led to [a change of the acknowledgement window](../downlink-floods.md#the-acknowledgement-window).
