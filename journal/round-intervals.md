@@ -38,6 +38,10 @@ On 400 real servers those already took up to 6.4 s at 200 ms, so they must not r
 With the signs of a delay, 15 of the 17 distinct sets ran at 200 to 270 ms, and their worst origin's p99 was 1.8 to 4.4 s. The other two stayed at 330 ms and took 2.6 and 3.0 s.
 A tenth of 130 servers and a third of 13 could crash without shortening a round.
 
+On 31 real servers with emulated links (`benchmarks/liars.py --load-factor 0.167`), the worst origin's p99 was 2.3 s without liars, 2.5 s with `reveal-to-one`, 2.6 s with `equivocate-in-turn,no-acks,drop-retries`,
+and 3.2 s with `flood,flood-forwards,bad-shares`. The table's attack exceeded 5 s with either interval: 10.5, 6.6 and 5.4 s at 200 ms, and 10.7, 9.9, 4.7 and 7.9 s at 330 ms.
+The load average was 105 to 170, and its rounds took 330 to 530 ms, so those runs decide nothing about the interval.
+
 **Timeouts can follow the idle interval.** A quorum's waits of up to 80 intervals would have become 144 s, and the first event after idleness would have found its server stalled, because 1.8 s exceed five light rounds.
 Waits now count in the shortest interval, and a round's timeouts start when its idle wait ends.
 
