@@ -72,6 +72,21 @@ impl TestCluster {
         });
     }
 
+    /// Wipes servers 2 and 3 of four, and resumes.
+    fn resume_after_two_lost_disks(&mut self) {
+        (2..4).for_each(|index| self.wipe(index));
+        (2..4).for_each(|index| self.start_server(index));
+        self.wait_for_cause(0, "too_many_lost_disks");
+        self.wait_for_equal_heads(0..4);
+        (0..4).for_each(|index| self.kill(index));
+        self.run_steps("export", 0..4);
+        self.run_steps("plan", [0]);
+        self.run_steps("sign", 0..4);
+        self.run_steps("finish", 0..4);
+        (0..4).for_each(|index| self.start_server(index));
+        self.wait_until_current(&[0, 1, 2, 3]);
+    }
+
     fn submit_vote(&self, index: usize) -> CommandResult {
         if !self.get_directory().join("account.json").exists() {
             self.run_command("keygen --output account.json --test-account 0").expect_success();

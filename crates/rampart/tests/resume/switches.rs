@@ -96,17 +96,7 @@ fn two_lost_disks_after_a_switch_are_resumed() {
     });
     let receipt = cluster.save_vote(0);
     (0..4).for_each(|index| cluster.expect_entry(index, &receipt));
-    (2..4).for_each(|index| cluster.wipe(index));
-    (2..4).for_each(|index| cluster.start_server(index));
-    cluster.wait_for_cause(0, "too_many_lost_disks");
-    cluster.wait_for_equal_heads(0..4);
-    (0..4).for_each(|index| cluster.kill(index));
-    cluster.run_steps("export", 0..4);
-    cluster.run_steps("plan", [0]);
-    cluster.run_steps("sign", 0..4);
-    cluster.run_steps("finish", 0..4);
-    (0..4).for_each(|index| cluster.start_server(index));
-    cluster.wait_until_current(&[0, 1, 2, 3]);
+    cluster.resume_after_two_lost_disks();
     cluster.expect_entry(2, &cluster.save_vote(3));
     cluster.expect_entry(3, &receipt);
     assert_eq!(cluster.fetch_status(3)["configuration_number"], 1);
