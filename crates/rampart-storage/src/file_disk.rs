@@ -147,6 +147,9 @@ pub(crate) struct OpenFile {
     /// Opened by the first write that can use it.
     #[cfg(target_os = "linux")]
     direct_writer: std::sync::OnceLock<Option<DirectWriter>>,
+    /// Held while readahead is off, which is a state of the descriptor.
+    #[cfg(target_os = "linux")]
+    advice_lock: parking_lot::Mutex<()>,
 }
 
 impl OpenFile {
@@ -167,6 +170,8 @@ impl OpenFile {
             path: path.into(),
             #[cfg(target_os = "linux")]
             direct_writer: Default::default(),
+            #[cfg(target_os = "linux")]
+            advice_lock: Default::default(),
         })
     }
 
@@ -185,6 +190,22 @@ impl OpenFile {
         Ok(bytes)
     }
 
+    /// One bad sector fails its whole folio. Without readahead, a folio is a single page.
+    #[cfg(target_os = "linux")]
+    fn read_without_readahead(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        use rustix::fs::{Advice, fadvise};
+        let set_advice = |advice| {
+            fadvise(&self.file, 0, None, advice)
+                .map_err(|error| add_context("fadvise", &self.path)(error.into()))
+        };
+        let _guard = self.advice_lock.lock();
+        set_advice(Advice::Random)?;
+        let end_offset = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
+        let result = (self.evict_cache(offset - offset % MAX_FOLIO_BYTES..end_offset))
+            .and_then(|()| self.read_range(offset, length));
+        set_advice(Advice::Normal).and(result)
+    }
+
     fn sync_all(&self) -> io::Result<()> {
         self.file.sync_all().map_err(add_context("fsync", &self.path))
     }
@@ -197,13 +218,9 @@ impl DiskFile for OpenFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         match self.read_range(offset, length) {
-            // One bad sector fails its whole folio. Without readahead, a folio is a single page.
+            #[cfg(target_os = "linux")]
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                #[cfg(target_os = "linux")]
-                rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?;
-                let end_offset = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
-                self.evict_cache(offset - offset % MAX_FOLIO_BYTES..end_offset)?;
-                self.read_range(offset, length)
+                self.read_without_readahead(offset, length)
             }
             result => result,
         }
