@@ -297,7 +297,7 @@ fn up_and_down_refuse_invalid_arguments() {
         ("up", 1, "--servers is required"),
         ("up --servers 0", 2, "--servers"),
         ("up --servers 5000", 2, "--servers"),
-        ("up --servers 4 --accounts 12000001", 2, "--accounts"),
+        ("up --servers 4 --accounts 40000001", 2, "--accounts"),
         ("up --servers 4 --day-seconds 0", 2, "expected 0.001 to"),
         ("up --servers 4 --day-seconds NaN", 2, "expected 0.001 to"),
         ("up --servers 4 --base-port 65530", 1, "need ports 65530 to 65537"),

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-/// The limit on preloaded test accounts.
-pub const MAX_TEST_ACCOUNT_COUNT: u64 = 12_000_000;
+/// The limit on preloaded test accounts. Creating the file of that many takes about 4.6 GB of memory.
+pub const MAX_TEST_ACCOUNT_COUNT: u64 = 40_000_000;
 /// The age in days of every preloaded test account.
 pub const TEST_ACCOUNT_AGE: u32 = 90;
 /// The share of a machine's cores that the day chains of all its servers take together.
