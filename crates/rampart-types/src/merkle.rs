@@ -180,10 +180,27 @@ pub fn verify_consistency(
 pub fn prove_inclusion<E>(
     leaf_index: u64,
     tree_size: u64,
-    read_node: impl FnMut(u8, u64) -> Result<Digest, E>,
+    mut read_node: impl FnMut(u8, u64) -> Result<Digest, E>,
 ) -> Result<Vec<Digest>, ProveError<E>> {
     validate_leaf_index(leaf_index, tree_size)?;
-    build_proof(read_node, |reader| tlog_tiles::prove_record(tree_size, leaf_index, reader))
+    // Each receipt has such a proof, and the library spends most of its time on its node numbering.
+    let height = tree_size.next_power_of_two().ilog2() as u8;
+    let mut proof = Vec::with_capacity(height.into());
+    for level in 0..height {
+        let start = (leaf_index >> level ^ 1) << level;
+        let end = tree_size.min(start + (1 << level));
+        // The sibling is the fold of its perfect subtrees, from the smallest.
+        let (mut remaining_count, mut sibling) = (end.saturating_sub(start), None);
+        while remaining_count > 0 {
+            let subtree_level = remaining_count.trailing_zeros() as u8;
+            remaining_count -= 1 << subtree_level;
+            let left = read_node(subtree_level, (start + remaining_count) >> subtree_level)
+                .map_err(ProveError::Read)?;
+            sibling = Some(sibling.map_or(left, |right| hash_children(&left, &right)));
+        }
+        proof.extend(sibling);
+    }
+    Ok(proof)
 }
 
 /// Returns the consistency proof between two sizes, for `1 <= old_size <= new_size`.
@@ -195,7 +212,11 @@ pub fn prove_consistency<E>(
     read_node: impl FnMut(u8, u64) -> Result<Digest, E>,
 ) -> Result<Vec<Digest>, ProveError<E>> {
     validate_old_size(old_size, new_size)?;
-    build_proof(read_node, |reader| tlog_tiles::prove_tree(new_size, old_size, reader))
+    let reader = NodeReader { read_node: RefCell::new(read_node), error: RefCell::new(None) };
+    match tlog_tiles::prove_tree(new_size, old_size, &reader) {
+        Ok(proof) => Ok(proof.into_iter().map(|hash| Digest(hash.0)).collect()),
+        Err(_) => Err(ProveError::Read(reader.error.take().expect("the sizes were validated"))),
+    }
 }
 
 fn validate_leaf_index(leaf_index: u64, tree_size: u64) -> Result<(), MerkleError> {
@@ -240,16 +261,5 @@ impl<F: FnMut(u8, u64) -> Result<Digest, E>, E> HashReader for NodeReader<F, E> 
             self.error.replace(Some(error));
             tlog_tiles::Error::IndexesNotInTree
         })
-    }
-}
-
-fn build_proof<F, E>(
-    read_node: F,
-    prove: impl FnOnce(&NodeReader<F, E>) -> Result<Vec<Hash>, tlog_tiles::Error>,
-) -> Result<Vec<Digest>, ProveError<E>> {
-    let reader = NodeReader { read_node: RefCell::new(read_node), error: RefCell::new(None) };
-    match prove(&reader) {
-        Ok(proof) => Ok(proof.into_iter().map(|hash| Digest(hash.0)).collect()),
-        Err(_) => Err(ProveError::Read(reader.error.take().expect("the sizes were validated"))),
     }
 }
