@@ -116,8 +116,7 @@ fn encode_chunk(entries: &[Entry]) -> Chunk {
     for entry in entries {
         offsets.push(text.len());
         write!(text, "id: {}\ndata: ", entry.position).expect("writing to memory cannot fail");
-        serde_json::to_writer(&mut text, &JsonEntry::from(entry))
-            .expect("an entry has a JSON form");
+        super::reply::append_value(&mut text, &JsonEntry::from(entry));
         text.extend(b"\n\n");
     }
     offsets.push(text.len());

@@ -6,6 +6,7 @@ use futures::{Stream, stream::BoxStream};
 use http::StatusCode;
 use rampart_types::api::{ErrorCode, ErrorReply, Label, Labelled};
 use serde::Serialize;
+use sonic_rs::writer::BufferedWriter;
 
 pub(super) const JSON_MEDIA_TYPE: &str = "application/json";
 /// The length limit of an error message, which may quote a request.
@@ -119,7 +120,13 @@ pub(super) fn encode_json(label: Label, body: impl Serialize) -> Vec<u8> {
 
 /// Appends the result of [`encode_json`] to `bytes`.
 pub(super) fn append_json(bytes: &mut Vec<u8>, label: Label, body: impl Serialize) {
-    serde_json::to_writer(bytes, &Labelled { label, body }).expect("a reply body is a JSON object");
+    append_value(bytes, &Labelled { label, body });
+}
+
+/// Appends `value` as JSON. `serde_json` would search its hex for escapes one byte at a time.
+pub(super) fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    // A direct write would reserve six times the length of each string in `bytes`.
+    sonic_rs::to_writer(BufferedWriter::new(bytes), value).expect("each reply has a JSON form");
 }
 
 /// Returns a reply with `label` in its headers and in its JSON body.
@@ -144,5 +151,26 @@ impl Snapshot {
     /// Returns the reply that this log lacks what `message` names.
     pub fn build_not_found(&self, message: impl ToString) -> Reply {
         build_error(self.get_label(), ErrorReply::new(ErrorCode::NotFound, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strings_of_every_length_are_escaped_like_those_of_serde_json() {
+        for length in (0..100).chain([40_000]) {
+            for character in ['a', '"', '\\', '\n', '\0', '\u{1f}', '\u{7f}', 'é', '\u{2028}'] {
+                for index in [0, length / 2, length] {
+                    let mut text = "0".repeat(length);
+                    text.insert(index, character);
+                    let (value, mut actual) = ((text, 0.25, u64::MAX, None::<u8>), Vec::new());
+                    append_value(&mut actual, &value);
+                    assert_eq!(actual, serde_json::to_vec(&value).unwrap());
+                    assert!(actual.capacity() <= 2 * actual.len() + 8);
+                }
+            }
+        }
     }
 }
