@@ -2,6 +2,7 @@
 
 mod base;
 
+use crate::accounts::{Fingerprint, RegistrationTable};
 use crate::{AccountFile, LogReader};
 use bytes::Bytes;
 use rampart_core::ledger::control::{ActivatedChange, ControlState};
@@ -15,7 +16,7 @@ use rampart_types::day_proof::{
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
     CertifiedState, CommitIndex, Configuration, ControlSummary, Day, DayEnd, Digest, Entry,
-    EntryContent, EntryError, Federation, Position, Transition, Verdict,
+    EntryContent, EntryError, Event, EventKind, Federation, Position, Transition, Verdict,
 };
 use rayon::prelude::*;
 use std::iter::Peekable;
@@ -106,12 +107,19 @@ pub struct Audit<'a> {
     pub report_progress: &'a (dyn Fn(AuditProgress) + Sync),
 }
 
-/// Entries with valid signatures, and their leaf hashes.
-type VerifiedChunk = (Vec<Entry>, Vec<Digest>);
+/// Entries with valid signatures, and all that the replay needs and another thread can compute.
+struct VerifiedChunk {
+    entries: Vec<Entry>,
+    leaf_hashes: Vec<Digest>,
+    /// For each event, the age with which its author is imported.
+    author_ages: Vec<Option<u32>>,
+}
 
 /// The state of the sequential replay.
 struct Replay<I: Iterator> {
     executor: Executor,
+    /// The replay's own, so the store's account index is not trusted. `executor` has the newest ones.
+    registrations: RegistrationTable,
     frontier: MerkleFrontier,
     /// The leaves after `frontier`, which are hashed together at the next state.
     leaf_hashes: Vec<Digest>,
@@ -135,6 +143,7 @@ impl Audit<'_> {
         let hash_seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
         let mut replay = Replay {
             executor: Executor::new(self.federation, application, hash_seed),
+            registrations: RegistrationTable::with_capacity(0),
             frontier: MerkleFrontier::default(),
             leaf_hashes: Vec::new(),
             configurations: vec![Arc::new(self.federation.configuration.clone())],
@@ -229,8 +238,13 @@ impl Audit<'_> {
         if let Some(index) = self.verifier.find_invalid_events(&events).first() {
             return Err(AuditError::EventSignature(positions[*index]));
         }
-        let leaf_hashes = Entry::compute_leaf_hashes(&entries);
-        Ok((entries, leaf_hashes))
+        let authors: Vec<_> = events.iter().map(|event| event.get_header().account).collect();
+        let author_ages = self.accounts.get_ages(&authors);
+        Ok(VerifiedChunk {
+            leaf_hashes: Entry::compute_leaf_hashes(&entries),
+            entries,
+            author_ages,
+        })
     }
 
     fn replay_batch(
@@ -239,15 +253,18 @@ impl Audit<'_> {
         batch: Vec<VerifiedChunk>,
     ) -> Result<(), AuditError> {
         self.match_all_states(replay)?;
-        for (entries, leaf_hashes) in batch {
-            let mut author_ages = Vec::new().into_iter();
+        for VerifiedChunk { entries, leaf_hashes, author_ages } in batch {
+            let mut author_ages = author_ages.into_iter();
             for (index, (entry, leaf_hash)) in entries.iter().zip(leaf_hashes).enumerate() {
                 if index % PREFETCHED_EVENT_COUNT == 0 {
                     let next_entries = entries[index..].iter().take(PREFETCHED_EVENT_COUNT);
                     let events: Vec<_> = next_entries.filter_map(Entry::get_event).collect();
-                    let keys: Vec<_> = events.iter().map(|e| e.get_header().account).collect();
-                    author_ages = self.accounts.get_ages(&keys).into_iter();
+                    Event::prefetch_headers(events.iter().copied());
                     replay.executor.prefetch_ids(&events);
+                    let authors = (events.iter().zip(author_ages.as_slice()))
+                        .filter(|(_, age)| age.is_none())
+                        .map(|(event, _)| Fingerprint::from_key(&event.get_header().account));
+                    replay.registrations.prefetch_rows(&authors.collect::<Vec<_>>());
                 }
                 let author_age = entry.get_event().and_then(|_| author_ages.next()?);
                 replay.execute_entry(entry, author_age, self.accounts)?;
@@ -256,7 +273,9 @@ impl Audit<'_> {
                 self.match_all_states(replay)?;
             }
             replay.extend_frontier();
+            replay.move_registrations(&entries);
             (self.report_progress)(AuditProgress::Entries(entries.len() as u64));
+            rayon::spawn(|| drop(entries));
         }
         Ok(())
     }
@@ -394,6 +413,24 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
         self.leaf_hashes.clear();
     }
 
+    /// Moves the accepted registrations among the executed `entries` into the compact table.
+    fn move_registrations(&mut self, entries: &[Entry]) {
+        let build_row = |entry: &Entry| match &entry.content {
+            EntryContent::Event { event, verdict: Verdict::Accepted }
+                if event.get_kind() == EventKind::Registration =>
+            {
+                Some((
+                    Fingerprint::from_key(&event.get_header().account),
+                    entry.day,
+                    entry.position,
+                ))
+            }
+            _ => None,
+        };
+        self.registrations.append_rows(&entries.iter().filter_map(build_row).collect::<Vec<_>>());
+        self.executor.remove_stored_registrations(self.executor.get_log_size());
+    }
+
     /// `author_age` is the age that `accounts` has for the author of `entry`.
     fn execute_entry(
         &mut self,
@@ -429,13 +466,13 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 false => self.dropped_body_count += 1,
             }
         }
-        // The executor keeps all registrations, so the store's account index is not trusted.
-        let get_imported_day = |account: &_| {
+        let get_registration_day = |account: &_| {
             let is_author = *account == event.get_header().account;
             let age = if is_author { author_age } else { accounts.get_age(account) };
-            Ok(age.map(|age| -i64::from(age)))
+            let find_row = || self.registrations.find_row(&Fingerprint::from_key(account));
+            Ok(age.map(|age| -i64::from(age)).or_else(|| Some(find_row()?.0.0.into())))
         };
-        match self.executor.execute_event(event, &get_imported_day)? {
+        match self.executor.execute_event(event, &get_registration_day)? {
             EventOutcome::Duplicate => Err(AuditError::DuplicateEvent(position)),
             EventOutcome::Expired => Err(AuditError::ExpiredEvent(position)),
             EventOutcome::Appended(Entry {

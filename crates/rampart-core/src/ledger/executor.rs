@@ -184,7 +184,7 @@ impl Executor {
     }
 
     /// Drops the registrations up to `stored_size`, which the caller's lookup sees from now on.
-    pub(super) fn remove_stored_registrations(&mut self, stored_size: Position) {
+    pub fn remove_stored_registrations(&mut self, stored_size: Position) {
         while let Some((_, account)) =
             self.registration_positions.pop_front_if(|(position, _)| *position <= stored_size)
         {

@@ -5,6 +5,7 @@ mod registration_table;
 mod registrations;
 
 pub use imported::*;
+pub(crate) use registration_table::RegistrationTable;
 pub(crate) use registrations::{RegistrationPrefix, Registrations};
 
 use rampart_types::AccountKey;

@@ -67,7 +67,7 @@ impl Partition {
     }
 }
 
-pub(super) struct RegistrationTable {
+pub(crate) struct RegistrationTable {
     /// In position order. Each block but the last has [`ROWS_PER_BLOCK`] rows.
     row_blocks: Vec<Vec<Row>>,
     row_count: u32,
