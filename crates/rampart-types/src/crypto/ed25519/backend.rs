@@ -3,6 +3,7 @@
 use super::SignedMessage;
 #[cfg(target_arch = "x86_64")]
 use super::vector::{self, Avx2, Avx512, Field};
+#[cfg(target_arch = "x86_64")]
 use commonware_codec::Encode;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
@@ -101,6 +102,7 @@ impl SignatureBackend {
         batch: &[SignedMessage<[u8; N]>],
         coefficient_rng: &mut ChaCha20Rng,
     ) -> bool {
+        #[cfg(target_arch = "x86_64")]
         let prefix = [&namespace.len().encode(), namespace].concat();
         match self.0 {
             #[cfg(target_arch = "x86_64")]
