@@ -45,3 +45,20 @@ one thread's µs an event, in three alternating runs.
 | Keep the accounts' quotas adjacent | main | 1.63, 1.64, 1.70 | 1.14, 1.36, 1.29 |
 
 Without the workers, an event took 5.2 to 5.4 µs before these changes, and 3.7 to 4.3 µs after them.
+
+## The audit
+
+The audit kept every registration in the executor's hash map, and looked up imported accounts on its sequential thread. It now uses the server's table, looks them up
+beside the signatures, and releases entries on other threads. 6 million entries, half of them registrations, on 32 quiet Zen 3 vCPUs, alternating:
+
+| | Before | After |
+|---|---|---|
+| Seconds | 6.75, 6.17, 6.30 | 5.71, 5.64, 5.87 |
+| Peak memory, MiB | 1,094, 1,111, 1,110 | 845, 843, 862 |
+
+The audit takes 104 CPU-seconds, so its limit is 3.3 s. The replay and the reads of the log are still sequential.
+
+## What a start reads
+
+After a burst of 16 KiB bodies and 40 s without load, a start read 254 to 307 MB and answered after 0.3 to 0.4 s. The write-ahead log was blamed, but had only 3 to 4 MB.
+In a trace of a shorter run, the end of the newest segment took 147 MB, and a million accounts 38 MB. Nothing was changed.

@@ -90,12 +90,26 @@ and the rate includes the wait for the last retransmitted SYN. Up to 0.6% of its
 On 1,000 connections that pipeline 100 submissions with `wait_ms=0`, 26,110 a second were admitted. With 40 that wait for receipts, 4,711 were saved, with a p99 of 8.3 s,
 because requests run one at a time. A second client's p99 was 0.25 s in both.
 
+## Encoding replies
+
+`serde_json` searches each string for escapes one byte at a time: 23% of the samples for JSON pages, and 2% for submissions. `sonic-rs` does it in vector lanes.
+Audit paths no longer pass through the node numbering of `tlog_tiles`, which was about 3% of the samples for submissions. Both changes together, on two quiet Zen 3 vCPUs,
+in three alternating runs, in µs:
+
+| | Before | After |
+|---|---|---|
+| An entry of a JSON page of 1,000 | 1.44, 1.76, 1.50 | 1.49, 1.20, 1.30 |
+| A JSON submission at 15,000 a second, HTTP/1.1 | 55, 58, 61 | 62, 60, 53 |
+| The same over HTTP/2 | 58, 62, 63 | 62, 62, 59 |
+
+Pages are about 13% cheaper, with overlapping ranges. For submissions the noise hides any gain. The API thread takes 29 to 36 µs of each, in a profile on another machine half of it in the kernel.
+
 ## What remains
 
 - Where the API thread is the limit, the excess waits in the client, and a refusal takes over 2 s with 100,000 open requests. One run with four servers, 1 in 2 refused
   and a load average of 37 had a p99 of 6.1 s. Dropping frames before `h2` decodes them should be far cheaper, but needs a second copy of its HPACK and flow-control state. It was not built.
 - HTTP/1 connections that arrive faster than the server can refuse them overflow the kernel's accept queue (overload-03).
-- A JSON submission still costs 46 µs at 28,000 a second, of which 29 are on the API thread. No function there has over 5%. Escaping hex takes 3%.
+- A JSON submission still costs 46 µs at 28,000 a second, of which 29 are on the API thread. No function there has over 5%.
 
 ## Wrong guesses
 

@@ -83,6 +83,9 @@ instructions, 109 of them multiplications, where that of `curve25519-dalek` has 
 
 The fixed cost is about 150 µs, so the backend leaves batches of up to 8 to `ed25519-zebra`. That combination was not timed again.
 
+Four real servers ran with each backend at 20,000 events/s without a violation, and a test runs all backends in one federation. With the x86 modules switched off the crate still compiles;
+no build for another architecture was run.
+
 **Roofline, by count.** A signature among 1,024 takes about 127 vector squarings of 165 operations, 118 products of 247, and 4,000 operations for buckets:
 54,000 in all. At four a cycle and an assumed 3.2 GHz that is 4.2 µs, and about 4.9 µs with the hash and the scalars. The code takes 1.5 times that.
 
