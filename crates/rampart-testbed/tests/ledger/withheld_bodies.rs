@@ -5,6 +5,7 @@ use crate::control::pass_proposal;
 use crate::federation::{IMPORTED_ACCOUNT, REPLAY_WINDOW, TestFederation};
 use crate::repair::remove_files;
 use crate::serving::corrupt_event;
+use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{LedgerMessage, Payload};
 use rampart_storage::{Disk, initialize_data_directory, is_erasure_complete};
 use rampart_testbed::memory_disk::MemoryDisk;
@@ -355,9 +356,15 @@ fn compute_seals_after_erasure(
     install_liars(&mut federation, 1, Some(Duration::from_millis(50)), add_rejected_body);
     catch_up(&mut federation, 3);
     federation.network.run_for(Duration::from_secs(10));
-    let get_seal =
-        |server| federation.network.get_process(server).status.sealing.attested_seal.map(|it| it.1);
-    let seals = (0..4).map(get_seal).collect();
+    let read_seal = |server| {
+        federation.network.stop(server);
+        let stores =
+            crate::epochs::open_log_store(&federation, server).get_history_stores().unwrap();
+        federation.network.start(server);
+        stores.shards.read_table(0, Position(0)).unwrap().map(|table| table.seal)
+    };
+    let seals = (0..4).map(read_seal).collect();
+    federation.network.run_for(Duration::from_secs(10));
     (federation, seals)
 }
 

@@ -118,7 +118,7 @@ impl ChunkCompletion {
                 senders,
             );
             let min_sender_count =
-                sources.limit_source_count(log.get_committee().get_weak_quorum());
+                sources.count_sources(log.get_committee(), |it| it.get_weak_quorum());
             Self { sender, min_sender_count, poll, retry_at: None }
         })
     }

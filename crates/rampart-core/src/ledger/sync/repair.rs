@@ -124,11 +124,11 @@ impl Attempt {
         // If a quorum lacks a body, its stub is better than a gap, and the requests for it continue.
         if has_asked_all
             && self.peers.answered_peers.len()
-                >= sources.limit_source_count(committee.get_quorum() - 1)
+                >= sources.count_sources(committee, |it| it.get_quorum() - 1)
         {
             self.admit_withheld_copies(1);
         } else if !self.new_replies.is_empty() {
-            self.admit_withheld_copies(sources.limit_source_count(committee.get_weak_quorum()));
+            self.admit_withheld_copies(sources.count_sources(committee, |it| it.get_weak_quorum()));
         }
         let (asked_peers, mut voter_sets) = (self.peers.asked_peers, Vec::new());
         for (sender, new_copies) in std::mem::take(&mut self.new_replies) {

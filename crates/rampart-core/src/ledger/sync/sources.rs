@@ -60,8 +60,8 @@ pub(in crate::ledger) struct Sources {
     max_chunk_bytes: usize,
     chunks_per_window: usize,
     peers: PeerTable,
-    source_count: usize,
-    max_faulty_count: usize,
+    committee: Committee,
+    upstream_count: Option<usize>,
     /// By [`RequestClass`].
     trackers: [RequestTracker<DataRequest>; 3],
     /// The requests of the current poll by class.
@@ -91,8 +91,8 @@ impl Sources {
             max_chunk_bytes: config.chunk_bytes.clamp(1, MAX_CHUNK_BYTES),
             chunks_per_window: count_window_chunks(committee),
             peers: PeerTable::new(committee),
-            source_count: committee.get_size(),
-            max_faulty_count: committee.get_max_faulty(),
+            committee,
+            upstream_count: config.upstream_count,
             trackers: [seed, seed ^ 1, seed ^ 2].map(|seed| RequestTracker::new(committee, seed)),
             needed: Default::default(),
             reply_delays: ReplyDelays::default(),
@@ -108,8 +108,7 @@ impl Sources {
     pub fn reconfigure(&mut self, committee: Committee, peer_count: usize) {
         self.peers.reconfigure(committee, peer_count);
         self.trackers.iter_mut().for_each(|tracker| tracker.add_sources(peer_count));
-        (self.max_faulty_count, self.chunks_per_window) =
-            (committee.get_max_faulty(), count_window_chunks(committee));
+        (self.committee, self.chunks_per_window) = (committee, count_window_chunks(committee));
     }
 
     pub fn handle_link(&mut self, peer: ServerIndex, event: LinkEvent) {
@@ -128,9 +127,13 @@ impl Sources {
         self.request_timeout
     }
 
-    /// Returns `count`, or the number of all sources if that is less, as it can be for a mirror.
-    pub fn limit_source_count(&self, count: usize) -> usize {
-        count.min(self.source_count)
+    /// Returns the number of sources that `select` takes from their committee. For a mirror that is
+    /// `log_committee`, but at most all its upstream servers.
+    pub fn count_sources(&self, log_committee: Committee, select: fn(Committee) -> usize) -> usize {
+        match self.upstream_count {
+            Some(count) => select(log_committee).min(count),
+            None => select(self.committee),
+        }
     }
 
     /// Starts the window of a new download at one full chunk.
@@ -272,7 +275,8 @@ impl Sources {
         if self.needed.iter().all(BTreeSet::is_empty) {
             return (2 * period, reachable);
         }
-        let delay = self.reply_delays.estimate_delay(reachable, self.max_faulty_count, now);
+        let delay =
+            self.reply_delays.estimate_delay(reachable, self.committee.get_max_faulty(), now);
         self.are_replies_slow = delay > period;
         let timeout = 2 * period.max(delay);
         let silent_peers = self
@@ -296,5 +300,24 @@ impl Sources {
 
     fn count_window_bytes(&self) -> usize {
         self.recent_replies.iter().map(|(_, byte_count)| byte_count).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stub_needs_the_weak_quorum_of_the_newest_members_or_all_upstream_servers() {
+        let [small, large] = [1, 10].map(|size| Committee::new(size).unwrap());
+        let count_witnesses = |it: &Sources, log_committee| {
+            it.count_sources(log_committee, |it| it.get_weak_quorum())
+        };
+        let mut sources = Sources::new(small, &LedgerConfig::default(), 0);
+        sources.reconfigure(large, 10);
+        assert_eq!(count_witnesses(&sources, small), 4);
+        let config = LedgerConfig { upstream_count: Some(3), ..LedgerConfig::default() };
+        let sources = Sources::new(Committee::new(3).unwrap(), &config, 0);
+        assert_eq!(count_witnesses(&sources, large), 3);
     }
 }
