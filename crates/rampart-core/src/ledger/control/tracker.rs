@@ -202,11 +202,6 @@ impl ControlState {
         let changes = self.activated_changes.iter().map(|it| (it.final_time.position, &it.change));
         BodyPolicy::new(&self.get_configuration().parameters, changes)
     }
-
-    /// Like [`Self::get_body_policy`], but valid only for the next entry. It searches no changes.
-    pub fn get_next_body_policy(&self) -> BodyPolicy {
-        BodyPolicy::new(&self.get_configuration().parameters, [].into_iter())
-    }
 }
 
 /// Returns the certified control state at the end of the log in `store`.

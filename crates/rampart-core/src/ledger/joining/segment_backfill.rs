@@ -223,11 +223,8 @@ fn attach_segment(stores: &HistoryStores, seal: &Seal) -> Result<Stage, StoreErr
 }
 
 fn encode_canonical_entries(entries: &[Entry], goal: &Goal) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
-    entries
-        .iter()
-        .try_for_each(|it| encode_canonical_entry(it, &goal.control_state, &mut bytes))
-        .ok()?;
+    let (policy, mut bytes) = (goal.control_state.get_body_policy(), Vec::new());
+    entries.iter().try_for_each(|it| encode_canonical_entry(it, &policy, &mut bytes)).ok()?;
     Some(bytes)
 }
 

@@ -62,8 +62,13 @@ impl SegmentEncoder {
         indexes: &[u16],
     ) -> Result<Option<EncodedStripe>, MissingBody> {
         let mut added_count = 0;
+        let (mut policy, mut policy_number) = (Default::default(), None);
         let result = entries.iter().try_for_each(|entry| {
-            encode_canonical_entry(entry, self.snapshot.get_control_state(), &mut self.stripe)?;
+            let state = self.snapshot.get_control_state();
+            if policy_number.replace(state.get_configuration().number) != policy_number {
+                policy = state.get_body_policy();
+            }
+            encode_canonical_entry(entry, &policy, &mut self.stripe)?;
             self.snapshot.add_entry(entry);
             self.counted_bytes += entry.count_segment_bytes();
             added_count += 1;
