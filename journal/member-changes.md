@@ -35,13 +35,22 @@ A development build on loopback, at a load average above 100 on 32 cores, went f
 A client with only the genesis file verified every receipt. Its longest wait was 5.7 s while leaving servers held their pending submissions
 until the timeout, and 0.98 s once they answered with 202.
 
-`bench --rate 3000 --seconds 30` on 10 such servers, at a load average of 430, ran during two additions and two removals.
-It saved all 90,116 events, and the slowest took 1.3 s. No run on a quiet machine or with more servers exists.
+`bench` ran once for each row, during `cluster add` and `cluster remove`, on the same shared machine. No run found a violation.
+
+| Servers | Events/s | Changes | Load average | Saved | Slowest event |
+|---|---|---|---|---|---|
+| 10 | 3,000 | 4 | 430 | All 90,116 | 1.3 s |
+| 40 | 500 | 2 | 270 | All 29,928 | 1.7 s |
+| 100 | 2,000 | 1, and 1 afterwards | 430 | 61,503 of 150,549 | Timed out |
+
+The 100 servers refused events from the sixth second on, before the proposal, so that run does not measure a pause. Its addition took 102 s.
 
 `simulate --member-changes` passed the seeds 1000 to 1299.
 
 ## Open
 
+- Seed 2071 with `--member-changes --small-segments` times out. Beside one equivocator, rounds grow to 2.6 s before the first change,
+  and again in each later DAG. The cause is unknown.
 - Each stored copy of the control state repeats the coin's dealings. That is about 12 MB for every 225,000 entries at 400 members.
 - Bans and exclusions end at a switch. Their proofs are vertices of the old DAG, which a joiner cannot verify, and a server suspects
   peers that reference an author whom it excludes.
