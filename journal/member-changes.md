@@ -45,7 +45,7 @@ until the timeout, and 0.98 s once they answered with 202.
 
 The 100 servers refused events from the sixth second on, before the proposal, so that run does not measure a pause. Its addition took 102 s.
 
-`simulate --member-changes` passed the seeds 1000 to 1299.
+`simulate --member-changes` passed the seeds 1000 to 1699.
 
 ## Open
 
