@@ -88,6 +88,10 @@ impl Ledger {
         let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let member_id = config.keyring.as_ref().map(|keyring| keyring.get_member_id());
+        // A founder can also seal without a keyring, which only changes of members need.
+        let member_id = member_id.or_else(|| {
+            context.is_member().then(|| context.federation.get_member(context.own_index).id)
+        });
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
             joining: Joining::new(&context, &config, &log, member_id),

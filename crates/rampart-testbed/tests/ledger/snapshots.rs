@@ -27,7 +27,12 @@ impl TestFederation {
 
     /// Commits registrations, votes and `seal` records until `count` segments are sealed.
     fn seal_segments(&mut self, count: u64) {
+        let max_commit_count = self.certificates.len() + 500;
         while self.get_sealed_count() < count {
+            assert!(
+                self.certificates.len() < max_commit_count,
+                "500 commits have not sealed {count} segments"
+            );
             let (log_size, state) =
                 (self.get_log_size(), self.network.get_process(0).control_state.clone().unwrap());
             let sign_record = |server: usize| {
