@@ -8,7 +8,7 @@ use std::{io, ops::Range, sync::Arc};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
-/// Keeps all writes in memory. It supports no rename or removal.
+/// Keeps all writes in memory. It removes no file, and renames only those that it has created.
 pub(crate) struct OverlayDisk {
     base: Arc<dyn Disk>,
     overlays: Mutex<BTreeMap<String, Arc<RwLock<Overlay>>>>,
@@ -49,8 +49,12 @@ impl Disk for OverlayDisk {
         self.open_file(name)
     }
 
-    fn rename_file(&self, _: &str, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let mut overlays = self.overlays.lock();
+        let overlay = overlays.get(old_name).filter(|it| it.read().hides_base).cloned();
+        overlays.insert(new_name.to_owned(), overlay.ok_or(io::ErrorKind::ReadOnlyFilesystem)?);
+        overlays.remove(old_name);
+        Ok(())
     }
 
     fn remove_file(&self, _: &str) -> io::Result<()> {

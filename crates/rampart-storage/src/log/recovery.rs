@@ -44,9 +44,7 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         false => Arc::new(OverlayDisk::new(options.disk.clone())),
     };
     let log = replay_log(disk.clone(), &options, true)?;
-    if log.store.get_head().is_some()
-        || log.store.create_reader().get_first_position() == Position(1)
-    {
+    if log.store.get_head().is_some() || log.store.create_reader().get_log_size() == Position(0) {
         return Ok(log);
     }
     tracing::warn!(
@@ -150,7 +148,8 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     let segments = Arc::new(segments);
     let frontier =
         MerkleFrontier::new(log_size.0, tip.subtree_roots.clone()).map_err(io::Error::other)?;
-    if log_size >= segments.get_first_position() {
+    // An installed snapshot has no state, also once the backfill has attached older segments.
+    if tip.head.is_some() && log_size >= segments.get_first_position() {
         let has_state = || {
             let state = segments.find_state(log_size..=log_size)?;
             io::Result::Ok(state.is_some_and(|state| tip.extend_to(&[], &state).is_some()))
