@@ -41,6 +41,16 @@ An AMD EPYC with 32 cores, shared, at a load average of 35 to 100. The time for 
 
 That is one run of each in an optimized development build, so the load may explain a part of the differences.
 A shard is 1.22% of its stripe at 400 members, and the table adds 0.008%.
+In a real server, the encoder thread takes 1.55 µs an entry, and the history thread 0.03 µs. Latency with and without sealing was not compared.
+
+`benchmarks/joining.py`, with four servers on a tmpfs, 6.5 million registered accounts, 30,000 events/s and a joiner's downlink of 200 Mbit/s. One run of each:
+
+| Log | Chunks stored | Installed | `current` | Downloaded |
+|---|---|---|---|---|
+| 6.5 million entries | 10 s | 15 s | 51 s | 790 MB |
+| 10.1 million entries | 15 s | 17 s | 54 s | 1,183 MB |
+
+The link sets these times. A run with 12 million accounts did not finish on the loaded machine.
 
 ## Wrong guesses
 
@@ -51,5 +61,6 @@ A shard is 1.22% of its stripe at 400 members, and the table adds 0.008%.
 
 - An installation after a long absence verifies and indexes all stored segments again, and reads of them fail until then.
 - A server on a forked branch that no peer can disprove halts at an installation only if its registrations differ. Otherwise the backfill replaces its entries.
-- The backfill computes a shard only from a full segment with all its bodies.
+- The backfill computes a shard only from a full segment with all its bodies, and does not fetch one that only this server has erased. A member states `holding` without such a shard.
+- `audit` beside a running server can falsely report a torn block, probably if a segment ends while it opens the log. It passes on the stopped server.
 - Shards and tables are two files a segment in `data/`, which each start and each segment's end list.
