@@ -72,7 +72,7 @@ fn malformed_bulk_request_admits_none_of_its_events() {
         cluster.post_refused_bulk(0, &body).assert_error(status, code, message_part);
     }
     let reply = cluster.get_json(0, &format!("/v1/events/{}", event.get_id()));
-    reply.assert_error(404, "not_found", "neither saved nor pending");
+    reply.assert_error(404, "not_found", "neither pending here nor saved from position 1 on");
 }
 
 #[test]
