@@ -404,6 +404,7 @@ impl Ledger {
         }
         self.sealer.poll(&self.log, &mut self.effects);
         self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
+        self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
         self.joining.poll(&mut self.log, &mut self.catch_up, &mut self.sources, &mut self.effects);
         if self.joining.needs_next_entries() {
             self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;

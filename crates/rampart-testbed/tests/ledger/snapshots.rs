@@ -378,3 +378,51 @@ fn the_backfill_stores_no_erased_body_and_passes_one_that_all_peers_have_erased(
     );
     assert_eq!(stored_entries[2..], federation.read_log(0)[2..]);
 }
+
+#[test]
+fn the_encoding_skips_a_sealed_body_that_all_peers_have_erased() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    let event = sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &[b'p'; 100]);
+    let entry = federation.commit(&[event]).remove(0);
+    federation.seal_segments(1);
+    for server in &mut federation.network.servers {
+        server.erased_events = [(entry.get_id(), entry.position)].into();
+    }
+    (0..3).for_each(|server| federation.network.restart(server));
+    federation.drop_requests(|request| matches!(request, DataRequest::SealingState));
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    federation.network.run_for(Duration::from_secs(2));
+    assert!(federation.network.get_process(JOINER).status.sealing.error.is_some());
+    federation.drop_requests(|_| false);
+    federation.seal_segments(3);
+    federation.network.run_for(Duration::from_secs(60));
+    let get_status = |server| &federation.network.get_process(server).status.sealing;
+    assert_eq!(get_status(JOINER).error, None);
+    assert_eq!(get_status(JOINER).encoded_size, get_status(0).encoded_size);
+    assert_eq!(federation.get_joiner_log().get_first_position(), Position(1));
+}
+
+#[test]
+fn a_log_opens_read_only_during_the_backfill() {
+    let mut federation = join_federation();
+    let base_position = federation.get_joiner_log().get_first_position();
+    federation.network.link_model = Box::new(move |_, _, message| match message {
+        LedgerMessage::Request(DataRequest::OldEntries(range)) if range.first.0 < 1000 => None,
+        _ => Some(Duration::from_millis(10)),
+    });
+    federation.network.run_for(Duration::from_secs(30));
+    let first_position = federation.get_joiner_log().get_first_position();
+    assert!(Position(1) < first_position && first_position < base_position);
+    let network = &federation.network;
+    let server = &network.servers[JOINER];
+    let read_first_position = || {
+        let disk = Arc::new(server.disk.clone());
+        open_log_read_only(disk, &server.context.federation, network.accounts.clone())
+            .unwrap()
+            .get_first_position()
+    };
+    assert_eq!(read_first_position(), first_position);
+    server.disk.remove_file("index-manifest").unwrap();
+    assert_eq!(read_first_position(), base_position);
+}

@@ -48,7 +48,7 @@ fn check_chunks(
     manifest: &SnapshotManifest,
     is_joining: bool,
 ) -> Result<Outcome, BaseError> {
-    if is_joining {
+    if is_joining || stores.snapshots.read_manifest(manifest.segment_index)?.is_none() {
         stores.snapshots.write_manifest(manifest)?;
     }
     let mut missing_chunks = BTreeSet::new();

@@ -58,6 +58,8 @@ pub(super) struct Joiner {
     next_check_at: Option<Timestamp>,
     /// Whether catch-up has a gap that a snapshot might replace.
     pub is_far_behind: bool,
+    /// A sealed position that the encoding can pass only with a later snapshot.
+    pub blocked_position: Option<Position>,
 }
 
 impl Joiner {
@@ -74,6 +76,7 @@ impl Joiner {
             last_progress: Default::default(),
             next_check_at: None,
             is_far_behind: false,
+            blocked_position: None,
         }
     }
 
@@ -169,6 +172,9 @@ impl Joiner {
         self.is_far_behind = target.is_some_and(|it| it.log_size >= log_size + min_gap);
         match target.filter(|it| it.log_size >= start + min_gap && log.is_executing()) {
             Some(target) => self.probe_peers(target.commit_index, sources, effects),
+            None if self.blocked_position.is_some() => {
+                self.probe_peers(log.get_head().commit_index, sources, effects)
+            }
             None => self.probe = None,
         }
         // Executed commits can overtake a snapshot. Two jobs must never write one chunk.
@@ -193,6 +199,13 @@ impl Joiner {
             catch_up.restart_download();
         }
         self.start_check(stores, log, is_idle, effects.now);
+        if let Some(position) = self.blocked_position.filter(|_| self.download.is_none())
+            && let Some(offer) =
+                self.offer.take_if(|it| (position..=log_size).contains(&it.seal.last_position))
+        {
+            let chunk_bytes = compute_chunk_bytes(&self.parameters);
+            self.download = Some(ChunkDownload::new(offer.manifest, chunk_bytes, false));
+        }
         let Some(download) = &mut self.download else { return };
         download.poll(stores, sources, effects);
         // The end of an outstanding fsync causes a poll.

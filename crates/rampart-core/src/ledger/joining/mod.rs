@@ -131,6 +131,11 @@ impl Joining {
         })
     }
 
+    /// Requests a snapshot at or after `position`, which is stored but not installed.
+    pub fn set_blocked_position(&mut self, position: Option<Position>) {
+        self.joiner.blocked_position = position;
+    }
+
     /// Takes a solicited and verified state.
     pub fn handle_state(
         &mut self,

@@ -14,6 +14,8 @@ use std::{fmt, time::Duration};
 /// The wait after a failed step. It doubles until the encoding gets further than before.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// The retry delay from which a missing body of a sealed segment is taken to be erased everywhere.
+const MIN_BLOCKED_DELAY: Duration = Duration::from_secs(8);
 /// Encoding uses only idle CPU time until it has been behind the log for this long. A server whose
 /// cores are never idle must still seal.
 const MAX_IDLE_ENCODING_DURATION: Duration = Duration::from_secs(60);
@@ -76,6 +78,8 @@ pub(in crate::ledger) struct Sealer {
     busy_since: Option<Timestamp>,
     /// Fetches the bodies for which the worker waits.
     body_poll: Option<BodyPoll>,
+    /// The position of the last body that has stopped a step.
+    missing_position: Position,
 }
 
 impl Sealer {
@@ -93,11 +97,20 @@ impl Sealer {
             retry_delay: MIN_RETRY_DELAY,
             busy_since: None,
             body_poll: None,
+            missing_position: Position(0),
         }
     }
 
     pub fn get_status(&self) -> &SealingStatus {
         &self.status
+    }
+
+    /// Returns a sealed position whose body no peer has sent. Only a later snapshot lets the encoding continue.
+    pub fn get_blocked_position(&self, log: &Log) -> Option<Position> {
+        let sealed_size = log.control.get_state()?.get_seals().get_sealed_size();
+        let is_blocked = self.retry_delay >= MIN_BLOCKED_DELAY
+            && self.status.encoded_size < self.missing_position;
+        Some(self.missing_position).filter(|it| is_blocked && *it <= sealed_size)
     }
 
     /// A failure of the stores halts nothing: this server submits no record until a retry succeeds.
@@ -125,6 +138,9 @@ impl Sealer {
                 return Err(HaltReason::CheckpointMismatch(log.get_head().commit_index));
             }
             Err(error) => {
+                if let SealingError::Body(body) = &error {
+                    self.missing_position = body.0;
+                }
                 let message = Some(error.to_string());
                 if std::mem::replace(&mut self.status.error, message) != self.status.error {
                     tracing::warn!(%error, "sealing is delayed");

@@ -67,6 +67,8 @@ struct Progress {
     /// `None` before the segment's first read, and for a server without fragments.
     shard: Option<ShardWriter>,
     has_started_segment: bool,
+    /// Whether a missing body has stopped the last encoding.
+    is_blocked: bool,
     input: Option<Bytes>,
     output: Option<EncodedStripe>,
 }
@@ -166,6 +168,7 @@ impl SealingWorker {
         self.fetched_entries.retain(|position, _| *position > log_size);
         entries.retain(|entry| entry.position > log_size && entry.is_stub());
         self.blocking_stubs = entries;
+        progress.is_blocked = result.is_err();
         progress.output = result?;
         Ok(())
     }
@@ -173,8 +176,8 @@ impl SealingWorker {
     /// Stores the last output, checks the first unsealed segment, and reads the next input.
     pub fn transfer_data(&mut self, goal: &Goal) -> Result<(), SealingError> {
         let mut progress = match self.progress.take().filter(|it| self.is_continued(it)) {
-            Some(progress) => progress,
-            None => self.restore_progress()?,
+            Some(progress) if !self.can_skip_segment(&progress)? => progress,
+            _ => self.restore_progress()?,
         };
         self.store_output(&mut progress, goal)?;
         for seal in std::mem::take(&mut progress.encoder.snapshot.new_seals) {
@@ -197,6 +200,19 @@ impl SealingWorker {
         let positions = encoder.get_log_size() + 1..=encoder.get_stripe_end();
         *input = Some(self.stores.log.read_encoded_entries(positions, MAX_STEP_BYTES)?.0);
         Ok(())
+    }
+
+    /// Returns whether the encoding is blocked, and a downloaded snapshot covers its segment.
+    fn can_skip_segment(&self, progress: &Progress) -> Result<bool, StoreError> {
+        if progress.is_blocked {
+            let indexes = self.stores.snapshots.list_snapshots()?;
+            for index in indexes.range(progress.encoder.snapshot.get_segment_index()..).rev() {
+                if self.stores.read_base_snapshot(*index)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn is_table_of_log(&self, stored: &StoredTable) -> Result<bool, StoreError> {
@@ -225,7 +241,14 @@ impl SealingWorker {
         }
         let builder = SnapshotBuilder::new(&self.federation, snapshot);
         let encoder = SegmentEncoder::new(self.federation.get_parameters(), builder);
-        Ok(Progress { encoder, shard: None, has_started_segment: false, input: None, output: None })
+        Ok(Progress {
+            encoder,
+            shard: None,
+            has_started_segment: false,
+            is_blocked: false,
+            input: None,
+            output: None,
+        })
     }
 
     /// Writes the manifest last, so a restart repeats a segment until all of it is durable.
