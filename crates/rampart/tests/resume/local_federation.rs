@@ -65,6 +65,8 @@ pub struct LocalFederation {
     processes: BTreeMap<usize, Process>,
     now: Timestamp,
     event_count: u64,
+    /// Overrides the default intervals of high and light load.
+    round_interval: Option<Duration>,
     /// Every entry that a server has served.
     pub receipts: BTreeMap<Position, Entry>,
     /// The argument of `--discard-after` in the following steps.
@@ -88,10 +90,17 @@ impl LocalFederation {
             processes: BTreeMap::new(),
             now: Timestamp::ZERO,
             event_count: 0,
+            round_interval: None,
             receipts: BTreeMap::new(),
             discard_after: None,
             evidence_paths: Vec::new(),
         }
+    }
+
+    /// Creates a federation with a round interval of one [`TICK`], as [`SLOW_VERTEX_DURATION`] and the
+    /// tick counts of [`Self::submit_records`] require.
+    pub fn create_with_short_rounds() -> Self {
+        Self { round_interval: Some(TICK), ..Self::create() }
     }
 
     pub fn get_attempt_directory(&self, attempt: usize) -> PathBuf {
@@ -327,11 +336,12 @@ impl LocalFederation {
     fn start_servers(&mut self, indexes: &[usize]) {
         self.now = Timestamp::ZERO;
         for &index in indexes {
-            let result = start_process(&self.homes[index], self.event_count).inspect_err(|error| {
-                let is_expected =
-                    error.to_string().contains("repeat the last `rampart resume` step");
-                assert!(is_expected, "server {index}: {error:#}");
-            });
+            let result = start_process(&self.homes[index], self.event_count, self.round_interval)
+                .inspect_err(|error| {
+                    let is_expected =
+                        error.to_string().contains("repeat the last `rampart resume` step");
+                    assert!(is_expected, "server {index}: {error:#}");
+                });
             if let Ok(process) = result {
                 // The block that `finish` has stored is served from the start.
                 let positions =
@@ -412,7 +422,7 @@ impl LocalFederation {
     }
 }
 
-fn start_process(home: &Home, seed: u64) -> Result<Process> {
+fn start_process(home: &Home, seed: u64, round_interval: Option<Duration>) -> Result<Process> {
     let (federation, secrets) = (Arc::new(home.read_federation()?), home.read_secrets()?);
     let Storage { wal, wal_contents, log_store, log_reader: log, maintenance, .. } =
         home.open_server_storage(&federation, &secrets, &home.read_config()?)?;
@@ -420,7 +430,10 @@ fn start_process(home: &Home, seed: u64) -> Result<Process> {
     let context = keyring.build_first_context(federation.clone())?;
     let seed = Digest::compute_blake3(&encode(&(seed, context.own_index))).0;
     let (head, now) = (log_store.get_head(), Timestamp::ZERO);
-    let config = ConsensusConfig::for_committee(federation.committee);
+    let mut config = ConsensusConfig::for_committee(federation.committee);
+    if let Some(interval) = round_interval {
+        config.set_round_interval(interval);
+    }
     let create_machine = move |setup: ConsensusSetup, now| -> ConsensusMachine {
         Box::new(Consensus::new(setup.context, setup.config, setup.wal, setup.head, seed, now))
     };

@@ -33,7 +33,7 @@ fn read_transitions(federation: &LocalFederation, index: usize) -> Vec<Transitio
 /// Stops all servers `tick_count` ticks into a change, and resumes. Returns whether the transition
 /// had a certificate by then, and whether the plan ends at its final position.
 fn resume_during_change(tick_count: usize) -> (bool, bool) {
-    let mut federation = LocalFederation::create();
+    let mut federation = LocalFederation::create_with_short_rounds();
     federation.submit_records(tick_count, find_record);
     let get_index = |index: &usize| federation.read_head(*index).map(|it| it.commit_index);
     let planner = ALL_SERVERS.into_iter().max_by_key(get_index).unwrap();
@@ -73,7 +73,7 @@ fn a_resume_at_any_step_of_a_switch_gives_one_transition() {
 
 #[test]
 fn a_plan_from_before_a_transition_gets_no_signature() {
-    let mut federation = LocalFederation::create();
+    let mut federation = LocalFederation::create_with_short_rounds();
     federation.save_events(&ALL_SERVERS, 1);
     federation.create_plan(0, &ALL_SERVERS);
     federation.submit_records(150, find_record);
@@ -105,7 +105,7 @@ fn two_lost_disks_after_a_switch_are_resumed() {
 
 #[test]
 fn a_server_in_follower_mode_plans_a_resume_and_follows_again_in_the_next_epoch() {
-    let mut federation = LocalFederation::create();
+    let mut federation = LocalFederation::create_with_short_rounds();
     federation.save_events_as_follower(3, 3);
     (0..2).for_each(|index| federation.wipe(index));
     federation.download_log(&ALL_SERVERS);
