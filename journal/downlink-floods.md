@@ -11,6 +11,8 @@
 | Before | 12.4 | 36% | 0.77 | About 40 |
 | A small TCP window for flooders (U5) alone, in an earlier prototype | 5.6, 5.7 | Under 1% | | Not recorded |
 | U5 and the lower limits | 4.6; 5.5 for the worst origin | 0 | 0.71 | 36 to 51 |
+| And the rules on credit (kept), with a generator lag of 2 ms | 4.7; 4.9 for the worst origin | 0 | 0.65 | 34 to 55 |
+| The same, with generator lags of 107 and 230 ms | 6.5, 7.0 | 4.1, 3.6% | 0.66, 0.68 | 51 to 64 |
 
 Four other runs, two at a time at load averages of 50 to 115, took 7.7 to 13.6 s whatever their settings, and one at 120 did not complete its events. A smaller window could not be compared in them.
 

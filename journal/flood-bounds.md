@@ -43,8 +43,16 @@ One change at a time was switched off in a prototype, under the modelled combine
 | U3: replies are deducted from the uplink bucket | 3.7, 3.7, 3.6 | 1.6, 1.5, 0.2 |
 | A reply restarts the timeouts of later requests | 3.9, 3.7, 4.1 | 0.5, 0.2, 0.5 |
 
-**The gains of U1 and U2 are not separated.** Their single runs met load averages of 50 to 125, so only the drops are informative. Counting retransmissions in the pacer lowered the drops
-on honest uplinks from 3.4% to 0 to 1.3%. Under BBR the liars' downlinks still dropped 9 to 26% with any penalty, and under Reno 1 to 4%.
+U1 and U2 were switched off separately in a later build, which also had U5. Each row is one measured run of `flood-within-rules` for 15 s, on 31 servers with BBR hosts, at load averages of 80 to 130.
+
+| Rules | p99, s | Refused | Drops on honest uplinks | On the liars' downlinks | Retransmitted | Generator's lag, p99 |
+|---|---|---|---|---|---|---|
+| Neither | 6.2 | 3.3% | 0.2% | 9.2% | 3.5% | 95 ms |
+| U1 alone | 2.9 | 0 | 0.0% | 1.5% | 0.6% | 17 ms |
+| U2 alone | 3.5 | 0.03% | 0.0% | 2.7% | 1.1% | 13 ms |
+| Both | 3.6 | 0 | 0.0% | 1.0% | 0.4% | 48 ms |
+
+Either rule gives most of the gain. The runs had unequal CPU time, so they do not rank the last three rows by latency.
 
 **Costs.** In the scheduler's test, a peer with 3% loss keeps over 85% of its replies. A lossy peer and a catch-up were not timed on real servers. Reno reaches only about 190 KB/s at 0.1% loss and
 290 ms (calculated), so small committees keep the host's congestion control.
