@@ -11,6 +11,8 @@ use rampart_core::protocol::WalContents;
 use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
+/// The limit on read-only recoveries of a log whose files keep changing.
+const MAX_READ_ONLY_ATTEMPT_COUNT: usize = 10;
 /// The format version of a data directory.
 pub const FORMAT_VERSION: u8 = 5;
 /// Holds the format version and the federation ID.
@@ -142,8 +144,26 @@ pub fn open_log_read_only(
     // Each segment's header has its salt too.
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(&[0; 32]));
     let config = StorageConfig::default();
-    let log =
-        recover_log(LogOptions { disk, federation, accounts, secret, config, is_writable: false })?;
+    let mut attempt_count = 0;
+    let log = loop {
+        let (files, view, accounts) = (disk.list_files()?, disk.clone(), accounts.clone());
+        let log = recover_log(LogOptions {
+            disk: view,
+            federation,
+            accounts,
+            secret,
+            config,
+            is_writable: false,
+        })?;
+        attempt_count += 1;
+        // A block that a running server writes across two segments can look torn.
+        if log.doubt_cause.is_none()
+            || attempt_count == MAX_READ_ONLY_ATTEMPT_COUNT
+            || disk.list_files()? == files
+        {
+            break log;
+        }
+    };
     if let Some(cause) = log.loss_cause {
         return Err(OpenError::DamagedLog(cause));
     }
