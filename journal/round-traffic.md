@@ -25,7 +25,7 @@ The scaled scenarios of the test suite count canonical vertices. Those of 13 to 
 
 ## Writes
 
-A batch shared its vertex's write only if that delayed a distant peer by at most 10 ms. Modelled at the scaled peak, with 100 servers and two seeds:
+A batch shares its vertex's write only if that delays a distant peer by at most 10 ms. Modelled at the scaled peak, with 100 servers and two seeds:
 
 | Always one write up to | Writes a second, for 495 vertices | p50, ms | p99, ms |
 |---|---|---|---|
@@ -33,10 +33,10 @@ A batch shared its vertex's write only if that delayed a distant peer by at most
 | 4.5 KB | 869, 865 | 1,234, 1,229 | 1,633, 1,610 |
 | 8.5 KB | 819, 821 | 1,247, 1,236 | 1,628, 1,634 |
 
-We chose 8 KiB. It applies from 64 peers on, because a smaller committee has few writes to save. So the scaled scenarios do not cover it, and only a unit test does.
+We first chose 8 KiB from 64 peers on, and removed it again. It saved 9% of the writes, but wide twins among 100 modelled servers then caused 6,256 repair requests with one of seven seeds, above the test's limit of 6,000.
 The remaining writes of a round are 12 shares, 12 aggregates, about 20 version checks, 4 coins and 3 pongs at any size from 100 on. None of them can wait for the next vertex without delaying a commit or a proof.
 
-400 processes on one machine sent 1.07 and 1.21 messages, in 1.11 and 1.31 writes, for each peer and round (measured at 2,000 events/s). A vertex with its batch counts as one message.
+With that rule, 400 processes on one machine sent 1.07 and 1.21 messages, in 1.11 and 1.31 writes, for each peer and round (measured at 2,000 events/s). A vertex with its batch counts as one message.
 
 Under light load the links were read every twelfth of the shortest interval, up to 100 times a round among 31 servers. They now follow the light interval.
 The network thread took 2.4, 3.3 and 3.0 ms a round before, and 2.5, 2.2 and 2.1 ms after, at a load average of about 200. That is within the noise.

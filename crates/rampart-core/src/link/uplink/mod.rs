@@ -37,11 +37,6 @@ use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 /// The size of one write. It is the minimum after a full socket, because nothing overtakes
 /// encrypted data.
 const WRITE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
-/// A vertex and its batch of at most this size wait for one write regardless of the peer's distance, but
-/// no longer than for the nearest peer (Z4). It covers a relay's batch at 400 servers.
-const MAX_SHARED_WRITE_BYTES: usize = 8 << 10;
-/// With fewer peers, the further writes cost less than that delay. See `journal/round-traffic.md`.
-const MIN_SHARING_PEER_COUNT: usize = 64;
 /// The uplink time that the same lane of all peers may hold, within [`LANE_BYTES`] for each.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(8);
 const LANE_BYTES: RangeInclusive<usize> = 1 << 20..=32 << 20;
@@ -361,9 +356,6 @@ impl<P: Clone> UplinkScheduler<P> {
     /// write: those whose turn in `order` comes within their slack. A write and its packets cost
     /// more CPU time than their bytes do.
     fn select_deferred_peers(&self, order: &[ServerIndex], byte_count: usize) -> ServerSet {
-        if byte_count <= MAX_SHARED_WRITE_BYTES && order.len() >= MIN_SHARING_PEER_COUNT {
-            return order.iter().copied().collect();
-        }
         let reply_weight =
             if self.reply_order.is_empty() { 0 } else { self.compute_reply_weight() };
         let turn_duration = self

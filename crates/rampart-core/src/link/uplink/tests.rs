@@ -155,17 +155,6 @@ fn a_proposal_at_peak_load_takes_one_write_for_each_peer_with_the_farthest_first
 }
 
 #[test]
-fn a_small_proposal_takes_one_write_also_for_distant_peers() {
-    let mut driver = Driver::new();
-    for peer in (1..400).map(ServerIndex) {
-        driver.scheduler.handle_link_event(peer, LinkEvent::RoundTrip(Duration::from_millis(290)));
-    }
-    driver.push_proposal(3100);
-    driver.run_for(ROUND_INTERVAL * 2 / 5);
-    assert_eq!(driver.writes.len(), 399);
-}
-
-#[test]
 fn a_vertex_waits_only_within_its_slack_whatever_round_trips_other_peers_claim() {
     let mut driver = Driver::new();
     for peer in (1..=133).map(ServerIndex) {
