@@ -17,6 +17,7 @@ fn start_cluster() -> TestCluster {
         spec.parameters.segment_bytes = 32 << 10;
         spec.parameters.stripe_entry_count = 64;
         spec.parameters.replay_window = REPLAY_WINDOW;
+        spec.parameters.max_vote_body_bytes = Some(256);
     })
 }
 
@@ -95,6 +96,14 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
         ),
     ];
     assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 3]);
+    // A body above the limit may have been saved under an earlier limit, in the missing entries.
+    let expiry_position =
+        runtime.block_on(server.get_status()).unwrap().label.committed_position + 100;
+    let signer = AccountSigner::for_test_account(1);
+    let (id, nonce) = (cluster.federation.id, event.get_header().nonce);
+    let oversized =
+        signer.sign_event(&id, EventKind::Vote, expiry_position, nonce, &[0; 300]).unwrap();
+    assert_eq!(get_error_code(submit_event(&oversized)), Some(ErrorCode::HistoryPruned));
     // A filtered page ends at the first stored entry, and the next one is refused.
     let filter = EntryFilter { account: Some(event.get_header().account), ..Default::default() };
     let mut query = EntryQuery { filter, order: Order::Descending, ..Default::default() };

@@ -168,6 +168,7 @@ fn check_events(
 ) -> Vec<Check> {
     let (handle, position) = (&api.handle, label.committed_position);
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
+    let parameters = handle.get_parameters();
     let ages = AccountAge::look_up_authors(handle, events.iter().map(|it| &it.event), label.day);
     let decide = |index: usize, event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
@@ -177,6 +178,13 @@ fn check_events(
             }
             if handle.get_config().api_refused_accounts.contains(&event.get_header().account) {
                 return build_refusal(ErrorCode::AccountRefused);
+            }
+            // The limit is no final answer while the event may be saved in entries that are not stored.
+            if event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
+                && matches!(handle.get_log_reader().find_event(&event), Err(StoreError::Pruned(_)))
+                && api.pending.lock().get_event(&event.get_id()).is_none()
+            {
+                return build_refusal(ErrorCode::HistoryPruned);
             }
             Check::Admissible(event, ages[index])
         }
