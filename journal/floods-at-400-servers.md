@@ -24,7 +24,7 @@ The liars started in round 130, which was 17 to 20 s into the load instead of th
 | `wide-vertices,no-acks,drop-retries` | 2.81 | 3.91 | 4.14 | 4.21 | 0.01% |
 | `batch-for-quorum,delay-acks` | 2.24 | 3.85 | 4.17 | 4.98 | 0.08% |
 
-- The bounds hold the flood: the median fell from 7.5 to 3.0 s, and the refusals from 43 to 0.2%. The prediction of a p99 near 3 s was wrong.
+- The median of the flood fell from 7.5 to 3.0 s, and the refusals from 43 to 0.2%. The prediction of a p99 near 3 s was wrong.
 - Both remaining misses are in the first five seconds of the attack, when commits pause for 2 to 3 s. The flood's median was 4.5 s then, and 2.5 s ten seconds later.
 - K25 and `batch-for-quorum,delay-acks` pass with two servers a host. These runs do not separate the density from the changes since 0.2.0.
 - Without liars, the p99 to the receipt was 1.70 s. The p99 to the last server was 2.8 to 3.0 s in the first three seconds, and 1.8 to 2.1 s from the sixth on, when one slow server had become a follower.
@@ -39,3 +39,51 @@ and one machine cannot run 400 servers at peak or under attack. The same 200 hos
 2. What does an interface send when idle and at 5,000 events/s (T17, T18), and does the worst attack stay under 5 s when it starts in light rounds?
 3. Does T1 hold while a segment is sealed?
 4. With five servers on a host: do followers remove the lag of the last of 1,000 servers (T5)?
+
+## Second result
+
+The code of `b88c79f2`, on other hosts of the same size, some with older processors. The median host lost 6 to 10% of its CPU time, and the worst 58 to 67%. One run each, of 25 s unless stated.
+The liars started in round 45, a few seconds into the load.
+
+| Run | p50, s | p99 | Receipt's p99 | Refused | Unknown after 15 s | Cores a server |
+|---|---|---|---|---|---|---|
+| 5,000 events/s, days of an hour | 2.03 | 2.55 | 2.36 | 0 | 0 | 0.19 |
+| The same load beside `equivocate-in-turn,no-acks,drop-retries` | 2.31 | 2.98 | 2.81 | 0 | 0 | 0.31 |
+| Peak, 60 s | 2.52 | 3.89 | 2.18 | 0.013% | 0 | 0.70 |
+| Peak, `twin-each-round,hide-each-round` | 2.88 | 4.16 | 3.95 | 0 | 0 | 0.63 |
+| Peak, `equivocate-in-turn,no-acks,drop-retries` | 15.9 | Infinite | 8.0 | 60% | 20% | 0.44 |
+| Peak, `flood-within-rules` | 8.1 | Infinite | 13.8 | 9% | 0.5% | 0.84 |
+| Peak, `flood,flood-forwards,bad-shares` | 15.1 | Infinite | 15.0 | 57% | 17% | 0.65 |
+| Peak, 1,000 servers, 30 s | 25.8 | 34.3 | 10.7 | 29% | 0.3% | 0.57 |
+
+- The median host's interface sent 0.084 MB/s for each idle server, and 1.22 MB/s at 5,000 events/s. Its MTU is 60,000 bytes, and the median server sends less than the mean.
+- The flood within the rules ended with 96 failed checks. The 30 listed ones are servers that were still below a receipted position. Among 1,000 servers, 16 saved no event without failover. The other runs passed every check.
+- **Two attacks, the peak and 1,000 servers are all much worse than before,** although each change gained in the model or on 31 processes.
+  The equivocators flood nothing, yet honest servers throttled 3.9 million reads, against none in the first run. They also sent 55 GB of control messages instead of 7, and retransmitted 37 GB instead of 0.1.
+
+## Third question
+
+Is that regression caused by the lower limits on reads and the small TCP windows (U5), by the other changes, or by the hosts? On 31 processes those limits only gained, so one machine does not show it.
+The same hosts run `b594571` and the newest code without those limits, alternately: both attacks of the first result, and the peak without liars.
+
+## Third result
+
+Other hosts again, as in the second result. The median host lost 9 to 15% of its CPU time, and the worst 57 to 62%. *New* is `e3aa51fc` without those limits. One run each; the attacks began 3 to 5 s into a load of 25 s.
+
+| Run at peak | Code | p50, s | p99 | Receipt's p99 | Refused | Unknown | Cores a server |
+|---|---|---|---|---|---|---|---|
+| No liars, 20 s | `b594571` | 1.83 | 2.81 | 2.48 | 0 | 0 | 0.56 |
+| | New | 2.07 | 2.64 | 1.98 | 0.013% | 0 | 0.67 |
+| `flood-within-rules` | `b594571` | 5.3 | 10.9 | 6.3 | 3.0% | 0.07% | 0.73 |
+| | New | 8.4 | 14.5 | 6.9 | 6.7% | 0.01% | 0.88 |
+| `equivocate-in-turn,no-acks,drop-retries` | `b594571` | 8.9 | Infinite | 14.9 | 62% | 5% | 0.47 |
+| | New | The run started a minute late, and sent nothing | | | | | |
+
+Both floods ended with over 200 reports of failed checks. The 30 that each report lists are all servers that were still below a receipted position when the observation ended.
+
+- **The guess was wrong: the old code fails on these hosts too.** The first result came from faster hosts and from only 13 s of each attack, so it was too optimistic. So was its conclusion that only the onset misses.
+- The limits on reads and U5 stay. Without them the flood is no better, and they gain on 31 processes. They remain a suspect in the stall: the old code throttled 2,590 reads and recovered after 17 s, and theirs did not recover.
+- The new code takes 0.11 core more at peak, and 0.15 more in the flood. Shard encoding, the filter indexes and compressed coin shares are the candidates; they were not separated.
+- The remaining hypothesis: beside `f` liars every quorum needs the slowest honest server, which here has lost 60% of its CPU time. Its delay becomes a stall, whose control messages then fill the uplinks:
+  23 and 55 GB instead of 7, with 15 and 37 GB retransmitted. Their types were not recorded. The reports of V9 have that size (calculated).
+  One machine can test this: those attacks on emulated links, beside one server under `limit_cpu`.

@@ -1,0 +1,93 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and the wrong guesses.
+[bugs](bugs) has one file for each bug.
+
+- [A mirror is the ledger with HTTP in place of peer links](mirrors.md)
+- [A switch replaces only the consensus machine, and repeats the start-up handshake](switch.md)
+- [Accounts in memory](account-tables.md)
+- [Admission and forwarding under slow rounds](admission-under-slow-rounds.md)
+- [Admission, forwarding and replies, tuned together](admission.md)
+- [Benchmarks of 0.1.0](benchmarks-0.1.0.md)
+- [Bottlenecks at 400 servers](wide-area.md)
+- [Bounds for vertices in place of heuristics](vertex-bounds.md)
+- [Bounds on what flooders put on a link](flood-bounds.md)
+- [Catch-up: what a chunk is checked against](catch-up.md)
+- [Clients' evidence](clients-evidence.md)
+- [Commit with short waves](short-waves.md)
+- [Comparison with Mahi-Mahi, Tusk and Bluestreak](peer-comparison.md)
+- [Day proof retention](day-proof-retention.md)
+- [Development clusters](development-clusters.md)
+- [Feed cursors: a tree head instead of a position](feed-cursor.md)
+- [Filters use columns for each stripe and postings for each segment](filters.md)
+- [Flooders with faster links, and the onset of missing acknowledgements](downlink-floods.md)
+- [Flooding](flooding.md)
+- [Follower mode and freshness by reports](followers.md)
+- [Independent check of the promises](promise-check.md)
+- [Late authors](late-authors.md)
+- [Limit authors whose batches others have to upload](partial-batches.md)
+- [Log damage](log-damage.md)
+- [Log store: one sync, derived indexes](log-indexes.md)
+- [Members change without a restart, because everything outside one DAG is indexed by member ID](member-changes.md)
+- [Migrating formats 2 to 4](migration.md)
+- [More submissions than the API can take](api-overload.md)
+- [Old copies of disks](old-disks.md)
+- [One failover policy for both clients](client-failover.md)
+- [One server's CPU against its roofline](cpu-roofline.md)
+- [One static author rate, and fetches that do not collapse](author-rate.md)
+- [Order a batch on a majority of acknowledgements](acknowledgement-threshold.md)
+- [Order a batch on a quorum, and endorse it when the quorum is slow](quorum-ordering.md)
+- [Overload](overload.md)
+- [Pacing and parent selection](pacing-and-parent-selection.md)
+- [Pacing by CPU time](pacing-by-cpu-time.md)
+- [Pacing for a distant server](pacing-for-distant-servers.md)
+- [Parameters are hashed by name, and a configuration by its difference](configurations.md)
+- [Peer links](peer-links.md)
+- [Quotas for accounts](account-quotas.md)
+- [Relays and links under valid floods](relay-fairness.md)
+- [Removing each wait of the proposer and the fetcher](waits.md)
+- [Repair under attack](repair-under-attack.md)
+- [Repairing a few twins](few-twins.md)
+- [Resume in a new epoch](resume.md)
+- [Review of consensus](consensus-review.md)
+- [Review of the redesign](redesign-review.md)
+- [Review of the short-wave commit rule](short-wave-review.md)
+- [Seals and snapshots derive from the entries, apart from execution](sealing.md)
+- [Second review of the redesign](second-review.md)
+- [Segments of self-describing records](segments.md)
+- [Send checkpoint shares through aggregators](share-aggregators.md)
+- [Servers that stayed behind](lagging-servers.md)
+- [Shares of the API](api-shares.md)
+- [Signature verification and the coin](signature-verification.md)
+- [Simulation](simulation.md)
+- [Spreading a hot server's payload](hot-servers.md)
+- [Store entries once, after their certificate](one-fsync-per-commit.md)
+- [Storing a day's progress](day-progress.md)
+- [Stubs: rejected bodies, local erasure and the work of registrations](stubs.md)
+- [Submissions, receipts and streams over HTTP](api-transport.md)
+- [Sustained runs of the simulator](sustained-simulation.md)
+- [Tests that failed at random](flaky-tests.md)
+- [The TypeScript client](typescript-client.md)
+- [The baseline](baseline.md)
+- [The bytes and writes of a round](round-traffic.md)
+- [The candidate set](candidate-set.md)
+- [The code against its libraries](library-review.md)
+- [The control state is bounded by members, and restored from two unverified copies](control-state.md)
+- [The cost of a request at a public server](public-server.md)
+- [The flood bounds at 400 servers](floods-at-400-servers.md)
+- [The founding ceremony](founding-ceremony.md)
+- [The load generator and its history](load-generator.md)
+- [The onset of equivocation](equivocation-onset.md)
+- [The redesign on 400 real servers](wide-area-redesign.md)
+- [The replay set](replay-set.md)
+- [The resume state is the leaders of one wave](resume-state.md)
+- [The time of a refusal](refusal-time.md)
+- [Three round intervals](round-intervals.md)
+- [Twins that one honest server references and its peers refuse](twins.md)
+- [What a round costs the consensus machine](round-cost.md)
+- [What limits 100 servers on one machine](one-machine-limits.md)
+- [What one event costs a server](event-cost.md)
+- [What the nginx site stores and publishes](proxy-site.md)
+- [Why floods are slow on real servers](floods.md)
+- [Write-ahead log: recycled files](write-ahead-log.md)
+- [Writing each payload once](payload-written-once.md)
