@@ -42,7 +42,7 @@ and one machine cannot run 400 servers at peak or under attack. The same 200 hos
 
 ## Second result
 
-The code of `b88c79f2`, on other hosts of the same size, some with older processors. The median host lost 6 to 10% of its CPU time, and the worst 58 to 67%. One run each, of 25 s unless stated.
+Commit `7b6f0887` with the changes of `14c1a52b` and `4204fc40`, on other hosts of the same size, some with older processors. The median host lost 6 to 10% of its CPU time, and the worst 58 to 67%. One run each, of 25 s unless stated.
 The liars started in round 45, a few seconds into the load.
 
 | Run | p50, s | p99 | Receipt's p99 | Refused | Unknown after 15 s | Cores a server |
