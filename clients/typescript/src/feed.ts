@@ -188,7 +188,9 @@ export class FeedReader {
     slot.consecutiveFailureCount = 0;
     const isFull = !stub && (page.byteCount >= maxBytes || page.entries.length >= MAX_PAGE_ENTRY_COUNT);
     const isSlow = bodyDurationMs >= 2 * HEDGE_DELAY_MS;
-    if (isFull) slot.pageBytes = isSlow ? maxBytes >> 1 : Math.min(MAX_PAGE_BYTES, Math.max(slot.pageBytes, 2 * maxBytes));
+    // A page that outlasts the hedge delay is also requested from other servers.
+    const growthFactor = bodyDurationMs < HEDGE_DELAY_MS / 2 ? 2 : 1;
+    if (isFull) slot.pageBytes = isSlow ? maxBytes >> 1 : Math.min(MAX_PAGE_BYTES, Math.max(slot.pageBytes, growthFactor * maxBytes));
     // Of two servers with overlapping pages, at most one continues.
     if (2 * entries.length <= page.entries.length) return entries;
     // No hedged request has overtaken this page, so they only share a slow link.

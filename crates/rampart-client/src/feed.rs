@@ -357,6 +357,8 @@ impl Feed {
         };
         let (entry_count, Page { is_full, body_duration, .. }) = (page.entries.len(), &page);
         let (is_full, is_slow) = (*is_full, *body_duration >= 2 * HEDGE_DELAY);
+        // A page that outlasts the hedge delay is also requested from other servers.
+        let growth_factor = if *body_duration < HEDGE_DELAY / 2 { 2 } else { 1 };
         let entries = self.take_new_entries(page);
         let is_current = label.state == ServerState::Current;
         self.label = Some(label);
@@ -382,7 +384,7 @@ impl Feed {
             *page_bytes = if is_slow {
                 max_bytes / 2
             } else {
-                (2 * max_bytes).clamp(*page_bytes, MAX_PAGE_BYTES)
+                (growth_factor * max_bytes).clamp(*page_bytes, MAX_PAGE_BYTES)
             };
         }
         if is_mostly_new {
