@@ -49,13 +49,14 @@ impl Metrics {
             prover_cpu_seconds.clone(),
         );
         registry.register_collector(Box::new(StatusCollector(shared)));
+        let network = NetworkCounters::register(registry);
         let mut add_counter = |name: &'static str, help: &'static str| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
             counter
         };
         Self {
-            network: NetworkCounters::new(&mut add_counter),
+            network,
             prover_cpu_seconds,
             wal_write_seconds,
             ledger_poll_seconds,

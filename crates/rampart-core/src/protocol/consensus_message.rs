@@ -78,7 +78,8 @@ impl PinReport {
 }
 
 /// A message between consensus machines.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum ConsensusMessage {
     /// The sender's own vertex, or a requested one that the sender has accepted.
     Vertex(Arc<Vertex>),

@@ -87,7 +87,8 @@ pub enum CoinStep {
 }
 
 /// A message between ledger machines.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum LedgerMessage {
     /// The sender's signature of the end of `day`. With `is_reply_requested`, the sender lacks
     /// the recipient's share.

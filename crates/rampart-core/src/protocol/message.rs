@@ -109,6 +109,15 @@ impl Message {
         }
     }
 
+    /// Returns the name of the innermost variant, for metrics.
+    pub fn get_type_name(&self) -> &'static str {
+        match self {
+            Self::Consensus(message) => message.get_untagged().into(),
+            Self::Ledger(message) => message.into(),
+            Self::Refusal(_) => "refusal",
+        }
+    }
+
     /// Returns the class of the replies if the message is a request. A request reaches its machine
     /// only at its turn in the uplink scheduler.
     pub fn get_reply_class(&self) -> Option<TrafficClass> {

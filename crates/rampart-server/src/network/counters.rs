@@ -1,9 +1,12 @@
 //! The metrics of all links together.
 
-use prometheus_client::metrics::counter::Counter;
-use rampart_core::protocol::{ConsensusMessage, Message, TrafficClass};
+use super::frame::SharedMessage;
+use prometheus_client::metrics::{counter::Counter, family::Family};
+use prometheus_client::registry::Registry;
+use rampart_core::link::Segment;
+use rampart_core::protocol::{ConsensusMessage, Message};
 
-/// The names and descriptions of the sent bytes, in the order of [`TrafficClass`].
+/// The names and descriptions of the sent bytes, in the order of [`rampart_core::protocol::TrafficClass`].
 const SENT_CLASSES: [(&str, &str); 6] = [
     ("peer_sent_control_bytes", "Own vertices, shares, requests and forwards"),
     ("peer_sent_batch_bytes", "Own batches"),
@@ -12,6 +15,9 @@ const SENT_CLASSES: [(&str, &str); 6] = [
     ("peer_sent_history_bytes", "Requested entries and day proofs"),
     ("peer_sent_spare_bytes", "Other requested batches"),
 ];
+
+/// A counter for each [`Message::get_type_name`].
+type CountersByType = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// Totals over all links.
 #[derive(Clone)]
@@ -29,6 +35,8 @@ pub(crate) struct NetworkCounters {
     pub connections: Counter,
     pub failed_handshakes: Counter,
     sent_class_bytes: [Counter; SENT_CLASSES.len()],
+    sent_type_messages: CountersByType,
+    sent_type_bytes: CountersByType,
     received_vertex_bytes: Counter,
     received_vertices: Counter,
     received_batch_bytes: Counter,
@@ -38,9 +46,20 @@ pub(crate) struct NetworkCounters {
 }
 
 impl NetworkCounters {
-    /// Creates each counter with `add`, which receives its name and description.
-    pub fn new(mut add: impl FnMut(&'static str, &'static str) -> Counter) -> Self {
+    /// Creates the counters and adds them to `registry`.
+    pub fn register(registry: &mut Registry) -> Self {
+        let (sent_type_messages, sent_type_bytes) = <(CountersByType, CountersByType)>::default();
+        let help = "Messages written, by type";
+        registry.register("peer_sent_type_messages", help, sent_type_messages.clone());
+        registry.register("peer_sent_type_bytes", "Their encoded size", sent_type_bytes.clone());
+        let mut add = |name: &'static str, help: &'static str| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        };
         Self {
+            sent_type_messages,
+            sent_type_bytes,
             sent_bytes: add("peer_sent_bytes", "Bytes sent to peers, with TLS overhead"),
             received_bytes: add("peer_received_bytes", "Bytes from peers, with TLS overhead"),
             retransmitted_bytes: add("peer_retransmitted_bytes", "Bytes that TCP sent again"),
@@ -66,9 +85,13 @@ impl NetworkCounters {
         }
     }
 
-    /// Counts `byte_count` written bytes of a message of `class`.
-    pub(super) fn count_sent_bytes(&self, class: TrafficClass, byte_count: usize) {
-        self.sent_class_bytes[class as usize].inc_by(byte_count as u64);
+    /// Counts a written `segment`.
+    pub(super) fn count_sent_segment(&self, segment: &Segment<SharedMessage>) {
+        let byte_count = segment.range.len() as u64;
+        let labels = [("type", segment.message.payload.type_name)];
+        self.sent_class_bytes[segment.message.class as usize].inc_by(byte_count);
+        self.sent_type_bytes.get_or_create(&labels).inc_by(byte_count);
+        self.sent_type_messages.get_or_create(&labels).inc_by(segment.is_last().into());
     }
 
     /// Counts `message`, whose encoding has `byte_count` bytes.
@@ -86,5 +109,30 @@ impl NetworkCounters {
             _ => return,
         };
         counter.inc_by(byte_count as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::encode_message;
+    use super::*;
+    use rampart_core::protocol::TrafficClass;
+    use rampart_types::ConfigurationNumber;
+
+    #[test]
+    fn a_fragmented_message_counts_once_under_its_untagged_type() {
+        let mut registry = Registry::default();
+        let counters = NetworkCounters::register(&mut registry);
+        let message = ConsensusMessage::DiskLost.add_tag(ConfigurationNumber(1));
+        let message = encode_message(&Message::Consensus(message), TrafficClass::Control);
+        for range in [0..2, 2..message.byte_count] {
+            counters.count_sent_segment(&Segment { message: message.clone(), range });
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        for (name, value) in [("messages", 1), ("bytes", message.byte_count)] {
+            let line = format!("peer_sent_type_{name}_total{{type=\"disk_lost\"}} {value}\n");
+            assert!(text.contains(&line), "{text}");
+        }
     }
 }

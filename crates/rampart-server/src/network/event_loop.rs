@@ -246,9 +246,7 @@ impl EventLoop {
                 Some(Turn::Write { peer, segments }) => {
                     write_buffer.clear();
                     counters.sent_messages.inc_by(write_segments(write_buffer, segments) as u64);
-                    for segment in segments {
-                        counters.count_sent_bytes(segment.message.class, segment.range.len());
-                    }
+                    segments.iter().for_each(|segment| counters.count_sent_segment(segment));
                     written_bytes += write_buffer.len();
                     self.peers_to_write.remove(peer);
                     self.update_link(peer, Link::write);

@@ -50,6 +50,7 @@ impl FrameKind {
 pub(super) struct EncodedMessage {
     bytes: Box<[u8]>,
     proposal_part: Option<ProposalPart>,
+    pub type_name: &'static str,
 }
 
 /// What the queues of all recipients hold.
@@ -63,7 +64,11 @@ pub(super) fn encode_message(
     let bytes = protocol::encode_message(message).into_boxed_slice();
     let (byte_count, proposal_part) = (bytes.len(), ProposalPart::for_message(message, class));
     OutgoingMessage {
-        payload: Arc::new(EncodedMessage { bytes, proposal_part }),
+        payload: Arc::new(EncodedMessage {
+            bytes,
+            proposal_part,
+            type_name: message.get_type_name(),
+        }),
         class,
         byte_count,
     }

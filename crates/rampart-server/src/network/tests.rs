@@ -68,7 +68,7 @@ impl Fixture {
             peers: Arc::new(PeerTable::new(
                 PeerDirectory::new(&self.federation.configuration).into(),
             )),
-            counters: NetworkCounters::new(|_, _| Default::default()),
+            counters: NetworkCounters::register(&mut Default::default()),
             inboxes: Inboxes::default(),
         }
     }
