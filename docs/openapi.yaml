@@ -857,7 +857,7 @@ components:
         max_subscriber_count: { $ref: "#/components/schemas/Count" }
     ServerDiagnostics:
       type: object
-      required: [index, name, is_connected, mismatched_protocol_version, latest_round]
+      required: [index, name, is_connected, mismatched_protocol_version, latest_round, round_trip_ms, lateness_ms, version, is_follower]
       properties:
         mismatched_protocol_version:
           { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
@@ -865,6 +865,12 @@ components:
         name: { type: string }
         is_connected: { type: boolean }
         latest_round: { $ref: "#/components/schemas/Count" }
+        round_trip_ms: { oneOf: [{ type: number }, { type: "null" }] }
+        lateness_ms:
+          description: The mean time by which its recent vertices followed the first f + 1 of their rounds.
+          oneOf: [{ type: number }, { type: "null" }]
+        version: { oneOf: [{ type: string }, { type: "null" }] }
+        is_follower: { type: boolean }
     RoundDiagnostics:
       type: object
       required: [round, authors, committed_leaders]

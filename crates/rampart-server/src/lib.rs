@@ -37,7 +37,7 @@ pub use network::{PeerMismatch, PeerStatus};
 pub use prover::measure_chain_speed;
 pub use rollback_detector::{Doubt, RollbackDetector, STAMP_FILE_NAME, Stamp};
 pub use server::run_server;
-pub use version::{PEER_PROTOCOL_VERSION, get_version};
+pub use version::{BuildId, PEER_PROTOCOL_VERSION, get_version};
 
 /// Returns a secret seed from the operating system.
 pub fn generate_seed() -> anyhow::Result<[u8; 32]> {

@@ -13,7 +13,7 @@ use prometheus_client::metrics::{MetricType, counter::Counter};
 use prometheus_client::registry::Registry;
 use rampart_core::consensus::ConsensusStatus;
 use rampart_core::ledger::LedgerStatus;
-use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
+use rampart_types::api::{CauseCode, Role, ServerDiagnostics, ServerState, UpstreamDiagnostics};
 use rampart_types::{Entry, EntryContent};
 use std::fmt;
 use std::sync::{Weak, atomic::AtomicU64};
@@ -91,7 +91,10 @@ impl Collector for StatusCollector {
         writer.write_health(&handle)?;
         match handle.uses_upstreams() {
             true => writer.write_upstreams(&handle)?,
-            false => writer.write_consensus(&handle.get_consensus_status())?,
+            false => {
+                writer.write_consensus(&handle.get_consensus_status())?;
+                writer.write_peers(&handle)?;
+            }
         }
         writer.write_ledger(&handle.get_ledger_status())?;
         writer.write_process()
@@ -134,6 +137,37 @@ impl MetricWriter<'_> {
         let Some(disk) = handle.0.health.get_disk_space() else { return Ok(()) };
         self.write_gauge("disk_free_bytes", "Available space for data/", disk.free_bytes)?;
         self.write_gauge("disk_total_bytes", "Size of the file system of data/", disk.total_bytes)
+    }
+
+    fn write_peers(&mut self, handle: &ServerHandle) -> fmt::Result {
+        let required_count = handle.count_peers().required_count as u64;
+        self.write_gauge(
+            "required_peers",
+            "Peers that make a quorum with this server",
+            required_count,
+        )?;
+        let lateness = handle.get_consensus_status().lateness.quorum.as_secs_f64();
+        self.write_gauge("quorum_lateness_seconds", "Wait for a quorum's last vertex", lateness)?;
+        let servers = handle.list_server_diagnostics();
+        let mut write_durations = |name, help, get_ms: fn(&ServerDiagnostics) -> Option<f64>| {
+            let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            let mut values = servers.iter().filter_map(|it| Some((it.index.0, get_ms(it)? / 1e3)));
+            values.try_for_each(|(index, seconds)| {
+                encoder.encode_family(&[("server", index)])?.encode_gauge(&seconds)
+            })
+        };
+        write_durations("peer_round_trip_seconds", "Of each link", |it| it.round_trip_ms)?;
+        let help = "Delay of each server's vertices after the first f + 1 of their rounds";
+        write_durations("peer_lateness_seconds", help, |it| it.lateness_ms)?;
+        let help =
+            "1 for each connected server and 0 for any other, with its last reported version";
+        let mut encoder = self.0.encode_descriptor("peer_info", help, None, MetricType::Gauge)?;
+        servers.iter().try_for_each(|server| {
+            let index = server.index.to_string();
+            let labels =
+                [("server", &*index), ("version", server.version.as_deref().unwrap_or(""))];
+            encoder.encode_family(&labels)?.encode_gauge(&u64::from(server.is_connected))
+        })
     }
 
     fn write_upstreams(&mut self, handle: &ServerHandle) -> fmt::Result {

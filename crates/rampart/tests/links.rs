@@ -6,7 +6,7 @@
 mod support;
 
 use rampart_server::Home;
-use rampart_types::api::CauseCode;
+use rampart_types::api::{CauseCode, ServerState};
 use std::time::{Duration, Instant};
 use std::{fs, net::SocketAddr, path::Path, process::Command, sync::Arc, sync::mpsc, thread};
 use support::command::{RunningCommand, run_rampart};
@@ -90,6 +90,46 @@ fn servers_restart_and_commit_with_a_one_way_delay_of_1600_ms() {
             run_rampart(directory, &arguments).exit_code == Some(0)
                 || read_status(directory, &url)["committed_position"].as_u64() > Some(0)
         });
+    });
+}
+
+#[test]
+fn the_status_names_a_distant_server_once_the_quorum_needs_it() {
+    run_in_namespace(|| {
+        start_packet_reflector(Duration::from_millis(600));
+        let mut cluster = TestCluster::start(4, 1);
+        (0..4).for_each(|index| cluster.kill(index));
+        for index in 0..4 {
+            let home = Home::new(cluster.get_home(index));
+            let mut config = home.read_config().unwrap();
+            config.peer_listen_address.set_ip([127, 1, 0, 1].into());
+            for (peer_index, peer) in config.peers.iter_mut().enumerate() {
+                let port = peer.as_str().parse::<SocketAddr>().unwrap().port();
+                let is_delayed = (index == 3) != (peer_index == 3);
+                *peer = SocketAddr::from(([127, 1, 0, 1 + u8::from(is_delayed)], port)).into();
+            }
+            home.write_config(&config).unwrap();
+            cluster.restart(index);
+        }
+        let (probe, url) = (Probe::new(&cluster, 0), cluster.get_url(0));
+        let read_servers = |directory: &Path| {
+            let arguments = format!("status --server {url} --peers --json");
+            run_rampart(directory, &arguments).expect_json(0)["servers"].take()
+        };
+        probe.wait_for_state(ServerState::Current);
+        wait_until("server 3 is late", || {
+            read_servers(cluster.get_directory())[3]["lateness_ms"].as_f64() > Some(600.0)
+        });
+        let status = probe.fetch_status().body;
+        assert!(status.causes.iter().all(|cause| cause.code != CauseCode::SlowServers));
+        let servers = read_servers(cluster.get_directory());
+        assert!(servers[3]["round_trip_ms"].as_f64() >= Some(1200.0), "{servers}");
+        assert!(status.version.starts_with(servers[3]["version"].as_str().unwrap()), "{servers}");
+        assert!(probe.read_metric(r#"peer_round_trip_seconds{server="3"}"#) >= 1.2);
+
+        cluster.kill(2);
+        let message = probe.wait_for_cause(CauseCode::SlowServers).message;
+        assert!(message.ends_with("late servers: 3"), "{message}");
     });
 }
 

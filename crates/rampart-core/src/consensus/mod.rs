@@ -38,7 +38,7 @@ pub use common::{
     VerificationJob, VerificationResult,
 };
 pub use dag::{Dag, DagRound, Node, NodeKey, NodeSet};
-pub use machine::Consensus;
+pub use machine::{Consensus, Lateness};
 pub use mempool::MAX_QUEUED_BYTES;
 pub use replay::{CommitReplay, DagExcerpt, TooManyVersions};
 pub use switch::{ConfigurationSwitch, ConsensusFactory, ConsensusMachine, ConsensusSetup};

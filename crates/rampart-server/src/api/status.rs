@@ -2,18 +2,18 @@
 
 use super::reply::{self, ApiResult, Reply};
 use super::{Api, request::Request, snapshot::Snapshot};
-use crate::{PEER_PROTOCOL_VERSION, PeerMismatch, get_version};
+use crate::{PEER_PROTOCOL_VERSION, get_version};
 use http::StatusCode;
 use rampart_core::consensus::Admission;
 use rampart_core::protocol::Equivocation;
 use rampart_types::api::{
     DEFAULT_SUBMIT_WAIT_MS, DayProgress, Diagnostics, EquivocationProof, ErrorCode, ErrorReply,
     HistoryStatus, Label, Limits, MAX_BULK_EVENT_COUNT, MAX_BULK_REQUEST_BYTES,
-    MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, Role, RoundDiagnostics,
-    ServerDiagnostics, ServerState, Status,
+    MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, Role, RoundDiagnostics, ServerState,
+    Status,
 };
 use rampart_types::{EventKind, MAX_BODY_BYTES, ServerSet, encode};
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
 const MAX_EQUIVOCATION_PROOF_COUNT: usize = 64;
@@ -123,20 +123,7 @@ pub(super) async fn get_diagnostics(api: &Arc<Api>, request: &Request) -> ApiRes
 }
 
 fn build_diagnostics(api: &Api) -> Reply {
-    let (configuration, consensus) =
-        (api.handle.get_configuration(), api.handle.get_consensus_status());
-    let peers: BTreeMap<_, _> =
-        api.handle.list_peers().into_iter().map(|peer| (peer.index, peer)).collect();
-    let servers = configuration.iter_members().map(|(index, member)| ServerDiagnostics {
-        index,
-        name: member.name.clone(),
-        is_connected: peers.get(&index).is_none_or(|peer| peer.is_connected),
-        mismatched_protocol_version: match peers.get(&index).and_then(|peer| peer.mismatch) {
-            Some(PeerMismatch::Protocol(version)) => Some(version),
-            _ => None,
-        },
-        latest_round: consensus.latest_rounds.get(index.as_usize()).copied().unwrap_or_default(),
-    });
+    let consensus = api.handle.get_consensus_status();
     let recent_rounds = consensus.recent_rounds.iter().map(|summary| RoundDiagnostics {
         round: summary.round,
         authors: summary.authors.iter().collect(),
@@ -144,7 +131,7 @@ fn build_diagnostics(api: &Api) -> Reply {
     });
     let equivocations = consensus.equivocations.iter().take(MAX_EQUIVOCATION_PROOF_COUNT);
     let diagnostics = Diagnostics {
-        servers: servers.collect(),
+        servers: api.handle.list_server_diagnostics(),
         recent_rounds: recent_rounds.collect(),
         equivocations: equivocations.map(convert_equivocation).collect(),
         upstreams: api.handle.0.upstreams.list_diagnostics(),

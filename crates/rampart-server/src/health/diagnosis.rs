@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The limit on the servers that one message names.
 const MAX_LISTED_SERVER_COUNT: usize = 8;
+/// A quorum that is this late in every round adds seconds to a commit. Distance alone causes 0.2 s.
+const MIN_REPORTED_LATENESS: Duration = Duration::from_millis(400);
 
 /// Returns the message of each present cause.
 pub(super) fn diagnose_server(
@@ -33,6 +35,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
+        diagnosis.check_lateness();
         diagnosis.check_upstreams();
         diagnosis.check_repair();
         diagnosis.check_sealing();
@@ -48,8 +51,8 @@ pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Durati
         CauseCode::DayOverdue => {
             get_day_duration(handle) / 10 + handle.get_config().get_freshness_bound() * 2
         }
-        // The first attempt of a repair can precede the links to the peers.
-        CauseCode::MissingEntries | CauseCode::ConflictingCopies => {
+        // The first attempt of a repair can precede the links to the peers, and a burst delays rounds.
+        CauseCode::MissingEntries | CauseCode::ConflictingCopies | CauseCode::SlowServers => {
             handle.get_config().get_freshness_bound()
         }
         _ => Duration::ZERO,
@@ -293,6 +296,24 @@ impl Diagnosis<'_> {
         if !identities.is_empty() {
             self.add_cause(CauseCode::PeerIdentityMismatch, format_list(&identities));
         }
+    }
+
+    fn check_lateness(&mut self) {
+        let status = self.handle.get_consensus_status();
+        let lateness = &status.lateness;
+        // Paced servers need not be in phase, and a follower takes no samples.
+        if lateness.quorum <= status.pacing_interval.max(MIN_REPORTED_LATENESS)
+            || status.is_follower
+        {
+            return;
+        }
+        let servers = Vec::from_iter(lateness.limiting_authors.iter().map(|it| it.to_string()));
+        let message = format!(
+            "a round waits {} on average for the last vertex of its quorum; late servers: {}",
+            format_duration(lateness.quorum),
+            format_list(&servers)
+        );
+        self.add_cause(CauseCode::SlowServers, message);
     }
 
     fn check_upstreams(&mut self) {

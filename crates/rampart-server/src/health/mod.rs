@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod disk_space;
+mod peers;
 mod stall;
 
 pub(crate) use disk_space::monitor_disk_space;

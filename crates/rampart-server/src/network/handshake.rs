@@ -2,7 +2,7 @@
 
 use super::tcp::configure_socket;
 use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
-use crate::PEER_PROTOCOL_VERSION;
+use crate::{BuildId, PEER_PROTOCOL_VERSION};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::link::ReadRates;
 use rampart_types::{Epoch, Federation, FederationId, IdentityKey, MemberId, ServerIndex, encode};
@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const HELLO_BYTES: usize = 68;
+const HELLO_BYTES: usize = 80;
 
 /// Follows the protocol version.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,7 @@ struct Hello {
     /// Increases with each hello of a process.
     sequence_number: u64,
     keepalive_interval_ms: u32,
+    build_id: BuildId,
 }
 
 /// The reason that a connection did not become a link.
@@ -206,6 +207,7 @@ impl Identity {
             replaced_incarnation: self.peers.get_replaced_incarnation(peer),
             sequence_number: self.hello_count.fetch_add(1, Relaxed),
             keepalive_interval_ms: self.keepalive_interval.as_millis() as u32,
+            build_id: BuildId::get_own(),
         };
         stream.write_all(&encode(&(PEER_PROTOCOL_VERSION, &own_hello))).await?;
         stream.flush().await?;
@@ -223,6 +225,7 @@ impl Identity {
             return Err(HandshakeError::Epoch { peer, epoch: hello.epoch });
         }
         self.peers.record_incarnation(peer, hello.incarnation);
+        self.peers.set_build_id(peer, hello.build_id);
         if hello.replaced_incarnation == self.incarnation {
             self.peers.record_duplicate_report(peer, self.duplicate_report_duration);
         }

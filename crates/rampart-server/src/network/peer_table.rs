@@ -1,6 +1,6 @@
 //! The state of each link that other threads read.
 
-use crate::{PeerAddress, read_clock};
+use crate::{BuildId, PeerAddress, read_clock};
 use rampart_core::Timestamp;
 use rampart_core::link::PeerDirectory;
 use rampart_types::{Committee, IdentityKey, MAX_SERVER_COUNT, MemberId, ServerIndex, ServerSet};
@@ -20,6 +20,8 @@ pub struct PeerStatus {
     pub round_trip: Option<Duration>,
     /// Why the last dial reached a process and formed no link.
     pub mismatch: Option<PeerMismatch>,
+    /// What the peer reported in its latest hello.
+    pub build_id: Option<BuildId>,
 }
 
 /// What a process at a peer's address does not share with this server's expectation.
@@ -45,6 +47,7 @@ struct PeerState {
     /// The number of timeouts since the last lasting link.
     timeout_count: AtomicU32,
     mismatch: parking_lot::Mutex<Option<PeerMismatch>>,
+    build_id: parking_lot::Mutex<Option<BuildId>>,
     /// The peer's latest incarnation, and the one before it.
     incarnations: parking_lot::Mutex<[u64; 2]>,
     /// Until when its report of a second process with this server's key counts.
@@ -129,6 +132,7 @@ impl PeerTable {
                     microseconds => Some(Duration::from_micros(microseconds.into())),
                 },
                 mismatch: *peer.mismatch.lock(),
+                build_id: *peer.build_id.lock(),
             }
         })
     }
@@ -157,6 +161,10 @@ impl PeerTable {
         if incarnations[0] != incarnation {
             *incarnations = [incarnation, incarnations[0]];
         }
+    }
+
+    pub(super) fn set_build_id(&self, peer: ServerIndex, build_id: BuildId) {
+        *self.peers[peer.as_usize()].build_id.lock() = Some(build_id);
     }
 
     pub(super) fn get_replaced_incarnation(&self, peer: ServerIndex) -> u64 {

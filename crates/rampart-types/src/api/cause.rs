@@ -108,6 +108,8 @@ define_cause_codes! {
     NoCommits = "no_commits", Warning;
     /// The server serves commits, but none with a recent vertex of its own.
     Lagging = "lagging", Warning;
+    /// Every round waits for the named servers.
+    SlowServers = "slow_servers", Warning;
     /// The server refuses submissions because its queue of events is full.
     Overloaded = "overloaded", Info;
     /// The file system of the data directory will soon be full.

@@ -178,7 +178,7 @@ pub struct Limits {
 }
 
 /// The parts of a server's view that grow with the number of servers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Diagnostics {
     /// All servers, this one included.
     pub servers: Vec<ServerDiagnostics>,
@@ -201,7 +201,7 @@ pub struct UpstreamDiagnostics {
 }
 
 /// One server, as the replying server sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServerDiagnostics {
     pub index: ServerIndex,
     pub name: String,
@@ -210,6 +210,14 @@ pub struct ServerDiagnostics {
     pub mismatched_protocol_version: Option<u32>,
     /// The round of its latest accepted vertex.
     pub latest_round: Round,
+    /// The smallest recent round trip of its link.
+    pub round_trip_ms: Option<f64>,
+    /// The mean time by which its recent vertices followed the first `f + 1` of their rounds.
+    pub lateness_ms: Option<f64>,
+    /// The release and source digest that it last reported.
+    pub version: Option<String>,
+    /// Whether it reports that it is short of CPU time, and votes only when a quorum needs it.
+    pub is_follower: bool,
 }
 
 /// One round of the DAG.

@@ -5,7 +5,7 @@ use crate::output::{Output, create_progress_bar};
 use anyhow::{Result, bail};
 use clap::Args;
 use rampart_client::ServerClient;
-use rampart_types::api::{Cause, Labelled, ServerState, Status};
+use rampart_types::api::{Cause, Labelled, ServerDiagnostics, ServerState, Status};
 use std::time::Duration;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -19,10 +19,20 @@ pub struct StatusArguments {
     /// Show the progress of catch-up, and return once the server is current
     #[arg(long = "watch")]
     is_watching: bool,
+    /// List each member's round trip, lateness and version instead. A public proxy may not publish these
+    #[arg(long = "peers", conflicts_with = "is_watching")]
+    lists_peers: bool,
 }
 
 /// Prints a server's status.
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
+    if arguments.lists_peers {
+        let reply = retry_first_requests(async || Ok(arguments.server.get_diagnostics().await?));
+        let Labelled { label, body } = reply.await?;
+        let table = describe_servers(&body.servers);
+        let body = serde_json::json!({ "servers": body.servers });
+        return output.print_result(&Labelled { label, body }, table);
+    }
     let status = retry_first_requests(async || {
         let server = &arguments.server;
         match arguments.is_watching {
@@ -57,6 +67,37 @@ async fn watch_catch_up(server: &ServerClient) -> Result<Labelled<Status>> {
         progress_bar.set_message(format!("{state}, {verified_day}/{day} days verified"));
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
+}
+
+/// Returns a table of `servers`, the latest last.
+fn describe_servers(servers: &[ServerDiagnostics]) -> String {
+    let mut servers = Vec::from_iter(servers);
+    let get_lateness = |server: &ServerDiagnostics| server.lateness_ms.unwrap_or(f64::INFINITY);
+    servers.sort_by(|first, second| get_lateness(first).total_cmp(&get_lateness(second)));
+    let format_time = |time: Option<f64>| time.map_or("-".into(), |it| format!("{it:.0} ms"));
+    let header = ["index", "link", "round", "round trip", "lateness", "version", "name"];
+    let rows = servers.into_iter().map(|server| {
+        let link = match (server.is_connected, server.is_follower) {
+            (false, _) => "down",
+            (true, true) => "follower",
+            (true, false) => "up",
+        };
+        [
+            server.index.to_string(),
+            link.into(),
+            server.latest_round.to_string(),
+            format_time(server.round_trip_ms),
+            format_time(server.lateness_ms),
+            server.version.as_deref().unwrap_or("-").escape_debug().to_string(),
+            server.name.escape_debug().to_string(),
+        ]
+    });
+    let lines = std::iter::once(header.map(String::from)).chain(rows).map(
+        |[index, link, round, round_trip, lateness, version, name]| {
+            format!("{index:>5}  {link:<8}{round:>12}{round_trip:>12}{lateness:>10}  {version:<20}{name}")
+        },
+    );
+    Vec::from_iter(lines).join("\n")
 }
 
 fn describe_cause(cause: &Cause) -> String {

@@ -304,6 +304,7 @@ pub struct ConsensusStatus {
     pub pending_vertex_count: usize,
     /// The round of each server's latest accepted vertex.
     pub latest_rounds: Vec<Round>,
+    pub lateness: crate::consensus::Lateness,
     pub recent_rounds: Vec<RoundSummary>,
     pub equivocations: Vec<Equivocation>,
     /// The peers whose links the driver should close and refuse.

@@ -6,6 +6,7 @@ mod follower;
 mod forwarding;
 mod freshness;
 mod inputs;
+mod lateness;
 mod pacing;
 mod pause;
 mod poll;
@@ -15,6 +16,8 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod vertices;
+
+pub use lateness::Lateness;
 
 use super::committer::Committer;
 use crate::consensus::attestation::Attestations;
@@ -92,6 +95,7 @@ pub struct Consensus {
     /// The highest round that `f + 1` authors have reached.
     network_round: Round,
     load_meter: LoadMeter,
+    lateness_meter: lateness::LatenessMeter,
     reported_admission: Option<Admission>,
     /// See [`crate::consensus::ConsensusConfig::write_ahead_bytes`].
     write_ahead_bytes: usize,

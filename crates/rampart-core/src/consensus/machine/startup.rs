@@ -66,6 +66,7 @@ impl Consensus {
             stored: StoredCommit::default(),
             network_round: Round(0),
             load_meter: LoadMeter::new(committee, now),
+            lateness_meter: super::lateness::LatenessMeter::new(committee),
             reported_admission: None,
             write_ahead_bytes: config.write_ahead_bytes,
             view: View {

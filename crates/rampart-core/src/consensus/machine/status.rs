@@ -69,6 +69,7 @@ impl Consensus {
                 .iter()
                 .map(|author| self.view.authors.get_latest_round(author))
                 .collect(),
+            lateness: self.lateness_meter.build_report(),
             recent_rounds: ((highest_round - RECENT_ROUND_COUNT).0 + 1..=highest_round.0)
                 .map(Round)
                 .map(summarize)

@@ -206,6 +206,8 @@ impl Consensus {
 
     fn insert_vertex(&mut self, vertex: Arc<Vertex>, twin_parents: Vec<VertexId>) {
         let Self { view, effects, .. } = self;
+        let earlier_authors = view.dag.get_authors(vertex.round);
+        self.lateness_meter.observe_vertex(vertex.round, vertex.author, earlier_authors, view.now);
         view.dag.insert(vertex.clone(), &twin_parents);
         self.synchronizer.observe_acceptance(view, &vertex);
         self.attestations.observe_acceptance(view, &vertex);
