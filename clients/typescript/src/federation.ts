@@ -20,6 +20,16 @@ const countMaxFaulty = ({ members }: Configuration) => Math.floor((members.lengt
 const isSameCommit = (left: Checkpoint, right: Checkpoint) =>
   left.log_size === right.log_size && left.log_root === right.log_root && left.resume_digest === right.resume_digest;
 
+function parseIfText(value: unknown, name: string): unknown {
+  try {
+    // `trim` also removes a byte order mark, which `JSON.parse` refuses.
+    return typeof value === "string" ? JSON.parse(value.trim()) : value;
+  } catch {
+    // The parser's message quotes the text, which may be a key file.
+    throw new VerificationError("malformed", `${name} is a string but not JSON; expected the content of its file`);
+  }
+}
+
 /** A federation's keys and parameters: all that verification trusts. */
 export class Federation {
   readonly genesis: Genesis;
@@ -36,8 +46,9 @@ export class Federation {
   /** The hashes of the latest valid quorum signatures with their signers and messages, oldest first. */
   private readonly validSignatures = new Set<string>();
 
-  /** Takes the parsed JSON of a genesis file, or of a reply of `GET /v1/genesis`. */
-  constructor(genesis: unknown) {
+  /** Takes a genesis file or a reply of `GET /v1/genesis`, as text or as parsed JSON. */
+  constructor(textOrJson: unknown) {
+    const genesis = parseIfText(textOrJson, "genesis");
     rejectFailureReport(parseObject(genesis, "genesis"), "genesis");
     const fields = Object.entries(genesis as object);
     const unlabelled = fields.filter(([name]) => !LABEL_FIELD_NAMES.includes(name));
@@ -73,9 +84,9 @@ export class Federation {
     return { configuration_number: this.configurationNumber, configurations: structuredClone(this.transitions) };
   }
 
-  /** Verifies the JSON of `exportChain` or of `GET /v1/configurations`, and adds its new transitions. Those before an error stay. */
+  /** Verifies the JSON or its text, of `exportChain` or of `GET /v1/configurations`, and adds its new transitions. Those before an error stay. */
   importChain(chain: unknown): void {
-    for (const transition of parseTransitions(chain)) runSteps(this.addTransitionInSteps(transition));
+    for (const transition of parseTransitions(parseIfText(chain, "chain"))) runSteps(this.addTransitionInSteps(transition));
   }
 
   /** Verifies `transition`, and appends it unless the chain has it. */

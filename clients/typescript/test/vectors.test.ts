@@ -79,3 +79,8 @@ test("a page verifies only unaltered and at its position", () => {
     assert.throws(() => verifyPage(federation, page.subarray(0, offset), position), VerificationError);
   }
 });
+
+test("the text of a genesis may have a byte order mark, and no error quotes it", () => {
+  assert.equal(new Federation(`\ufeff${JSON.stringify(readVectors("genesis"), null, 1).replaceAll("\n", "\r\n")}`).id, federation.id);
+  assert.throws(() => new Federation("genesis.json"), { reason: "malformed", message: "genesis is a string but not JSON; expected the content of its file" });
+});
