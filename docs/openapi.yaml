@@ -627,12 +627,14 @@ components:
     MemberStatus:
       type: object
       allOf: [{ $ref: "#/components/schemas/ConfigurationMember" }]
-      required: [index, address, highest_version, is_connected]
+      required: [index, address, highest_version, is_connected, absent_ms, absent_days]
       properties:
         index: { $ref: "#/components/schemas/Count" }
         address: { oneOf: [{ type: string }, { type: "null" }] }
         highest_version: { $ref: "#/components/schemas/Count" }
         is_connected: { type: boolean }
+        absent_ms: { $ref: "#/components/schemas/Count" }
+        absent_days: { $ref: "#/components/schemas/Count" }
     ProposalsReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
@@ -709,6 +711,19 @@ components:
         equivocators: { type: array, items: { $ref: "#/components/schemas/Count" } }
         day_progress: { $ref: "#/components/schemas/DayProgress" }
         submit_latency_ms: { $ref: "#/components/schemas/LatencyQuantiles" }
+        membership:
+          type: object
+          description: The absences, versions and proposals. `absent_member_count` and `fault_margin` are null unless the server is a member.
+          properties:
+            max_faulty_count: { $ref: "#/components/schemas/Count" }
+            absent_member_count: { type: [integer, "null"] }
+            fault_margin: { type: [integer, "null"], description: The further members that may fail. }
+            protocol_version: { $ref: "#/components/schemas/Count" }
+            highest_version: { $ref: "#/components/schemas/Count" }
+            upgraded_member_count: { $ref: "#/components/schemas/Count" }
+            open_proposal_count: { $ref: "#/components/schemas/Count" }
+            unvoted_proposal_count: { $ref: "#/components/schemas/Count" }
+            waiting_reason: { type: [string, "null"], description: What the first passed change waits for. }
         history:
           type: object
           description: How far the log is sealed, and which part of it this server stores.

@@ -78,6 +78,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             dealers: Box::new(VERIFIER.get_federation().members),
             dealings_digest: Digest::default(),
         },
+        Record::PolicyVote { proposal_id: Default::default() },
         Record::Holding { assignment_digest: Digest::default() },
     ];
     let steps: Vec<Step> = records.iter().map(|record| (encode(record), 0b11, true)).collect();

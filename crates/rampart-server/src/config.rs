@@ -1,6 +1,7 @@
 //! `config.toml`: the local settings of one server. None of them affects agreement.
 
 use rampart_core::consensus::ConsensusConfig;
+use rampart_core::ledger::control::VotePolicy;
 use rampart_storage::StorageConfig;
 use rampart_types::Committee;
 use rampart_types::crypto::{BackendName, SignatureBackend, UnsupportedBackend};
@@ -116,6 +117,13 @@ pub struct Config {
     /// The accounts whose new events this server refuses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub api_refused_accounts: BTreeSet<rampart_types::AccountKey>,
+    /// Overrides [`VotePolicy::absent_days`].
+    pub vote_absent_days: Option<u64>,
+    /// Overrides [`VotePolicy::version_percent`].
+    pub vote_version_percent: Option<u64>,
+    /// Sets [`VotePolicy::followed_members`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub vote_with: BTreeSet<rampart_types::MemberId>,
     /// Has no effect. Files that release 0.3.0 has written may have it.
     #[serde(skip_serializing)]
     pub write_payload_once: Option<bool>,
@@ -198,6 +206,9 @@ impl Config {
             api_account_bytes_per_second: None,
             api_quota_exempt_body_bytes: None,
             api_refused_accounts: BTreeSet::new(),
+            vote_absent_days: None,
+            vote_version_percent: None,
+            vote_with: BTreeSet::new(),
             write_payload_once: None,
             confirm_intact: None,
             log_format: None,
@@ -233,6 +244,8 @@ impl Config {
             ("api_young_bytes_per_second", config.api_young_bytes_per_second, 1000..=1 << 40),
             ("api_account_bytes_per_second", config.api_account_bytes_per_second, 100..=1 << 40),
             ("api_quota_exempt_body_bytes", config.api_quota_exempt_body_bytes, 0..=16_384),
+            ("vote_absent_days", config.vote_absent_days, 0..=3650),
+            ("vote_version_percent", config.vote_version_percent, 0..=100),
         ];
         for (name, value, range) in limits {
             if let Some(value) = value.filter(|value| !range.contains(value)) {
@@ -328,6 +341,16 @@ impl Config {
     pub fn select_signature_backend(&self) -> Result<SignatureBackend, ConfigError> {
         let backend = self.signature_backend.map(SignatureBackend::new).transpose();
         Ok(backend.map_err(ConfigError::SignatureBackend)?.unwrap_or_default())
+    }
+
+    /// Returns the rules by which the server votes without its operator.
+    pub fn build_vote_policy(&self) -> VotePolicy {
+        let defaults = VotePolicy::default();
+        VotePolicy {
+            absent_days: self.vote_absent_days.unwrap_or(defaults.absent_days),
+            version_percent: self.vote_version_percent.unwrap_or(defaults.version_percent),
+            followed_members: self.vote_with.clone(),
+        }
     }
 
     /// Returns the storage settings.
@@ -444,6 +467,9 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
     ),
     ("api_refused_accounts", "[]", "The hex keys of accounts whose events this server refuses."),
+    ("vote_absent_days", "30", "Vote to remove members that are absent this long. 0: never."),
+    ("vote_version_percent", "90", "Vote for a version that this share of members has. 0: never."),
+    ("vote_with", "[]", "Vote as most of the members with these IDs have voted, 3 days later."),
     (
         "confirm_intact",
         "false",

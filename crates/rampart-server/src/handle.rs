@@ -76,6 +76,7 @@ pub(crate) struct SharedState {
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
+    pub member_report: Mutex<Arc<crate::api::MemberReport>>,
     control_state: Mutex<Option<Arc<ControlState>>>,
     chain: Mutex<Arc<ConfigurationChain>>,
     /// The later one of those of `control_state` and `chain`, with this server's index in it.
@@ -119,6 +120,7 @@ impl ServerHandle {
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
+                member_report: Mutex::default(),
                 control_state: Mutex::default(),
                 chain: Mutex::new(
                     ConfigurationChain::new(

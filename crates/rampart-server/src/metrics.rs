@@ -96,6 +96,7 @@ impl Collector for StatusCollector {
                 writer.write_peers(&handle)?;
             }
         }
+        writer.write_membership(&handle.get_membership_status())?;
         writer.write_ledger(&handle.get_ledger_status())?;
         writer.write_process()
     }
@@ -188,6 +189,20 @@ impl MetricWriter<'_> {
             ("forwarded_events", "Events sent to upstreams", relay.sent_events.get()),
             ("forward_retries", "Events sent again", relay.resent_events.get()),
         ])
+    }
+
+    fn write_membership(&mut self, status: &rampart_types::api::MembershipStatus) -> fmt::Result {
+        if let Some(margin) = status.fault_margin {
+            self.write_gauge("fault_margin", "Further members that may fail", margin)?;
+        }
+        for (name, help, count) in [
+            ("max_faulty_members", "Members that may fail", status.max_faulty_count),
+            ("upgraded_members", "Members with a later version", status.upgraded_member_count),
+            ("unvoted_proposals", "Proposals without an own vote", status.unvoted_proposal_count),
+        ] {
+            self.write_gauge(name, help, count as u64)?;
+        }
+        Ok(())
     }
 
     fn write_consensus(&mut self, status: &ConsensusStatus) -> fmt::Result {

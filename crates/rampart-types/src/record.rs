@@ -58,6 +58,11 @@ pub enum Record {
     Holding {
         assignment_digest: Digest,
     },
+    /// A yes vote by the server's policy. It counts only if the member has not voted, so a delayed
+    /// one cannot replace the operator's vote (M3).
+    PolicyVote {
+        proposal_id: EventId,
+    },
 }
 
 /// One part of a proposal.

@@ -129,6 +129,7 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
     announcement
         .into_iter()
         .chain(seal)
+        .chain(handle.get_member_report().policy_votes.iter().cloned())
         .chain(state.find_missing_ready_record(&member.identity_key))
         .collect()
 }

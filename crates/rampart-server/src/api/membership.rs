@@ -1,10 +1,10 @@
 //! `GET /v1/configurations`, `/v1/members` and `/v1/proposals`.
 
-use super::Api;
 use super::reply::{self, ApiResult};
 use super::request::Request;
+use super::{Api, MemberReport};
 use http::StatusCode;
-use rampart_core::ledger::control::{ControlState, Progress, Stage};
+use rampart_core::ledger::control::{self, ControlState, Progress, Proposal, Stage};
 use rampart_storage::LogReader;
 use rampart_types::api::{
     ChangeStatus, ConfigurationsReply, ErrorCode, ErrorReply, MemberStatus, MembersReply,
@@ -60,7 +60,8 @@ fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
 pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {
     let peers = api.handle.list_peers().into_iter().filter(|peer| peer.is_connected);
     let connected = peers.map(|peer| peer.index).chain(api.handle.get_member_index()).collect();
-    describe_state(api, request, move |state| describe_members(state, connected)).await
+    let report = api.handle.get_member_report();
+    describe_state(api, request, move |state| describe_members(state, connected, &report)).await
 }
 
 pub(super) async fn get_proposals(api: &Arc<Api>, request: &Request) -> ApiResult {
@@ -79,10 +80,15 @@ async fn describe_state<T: Serialize>(
     api.read_log(&request.lease, move |_| Ok(build_reply())).await
 }
 
-fn describe_members(state: &ControlState, connected: ServerSet) -> MembersReply {
+fn describe_members(
+    state: &ControlState,
+    connected: ServerSet,
+    report: &MemberReport,
+) -> MembersReply {
     let configuration = state.get_configuration();
     let members = configuration.iter_members().map(|(index, member)| {
         let announcement = state.get_announcement(&member.identity_key);
+        let absent_ms = report.absent_ms.get(&member.id).copied().unwrap_or(0);
         MemberStatus {
             index,
             member: member.clone(),
@@ -90,6 +96,8 @@ fn describe_members(state: &ControlState, connected: ServerSet) -> MembersReply 
             highest_version: announcement
                 .map_or(configuration.protocol_version, |it| it.highest_version),
             is_connected: connected.contains(index),
+            absent_ms,
+            absent_days: state.convert_to_days(absent_ms),
         }
     });
     MembersReply {
@@ -104,26 +112,17 @@ fn describe_members(state: &ControlState, connected: ServerSet) -> MembersReply 
 fn describe_proposals(state: &ControlState) -> ProposalsReply {
     let mut proposals: Vec<_> = state.get_proposals().iter().collect();
     proposals.sort_by_key(|(_, proposal)| proposal.progress.queued_at.position);
-    let proposals = proposals.into_iter().map(|(member_id, proposal)| {
-        let silent_actions =
-            proposal.actions.iter().filter(|action| state.lacks_announcement(action));
-        let silent = silent_actions.filter_map(Action::get_descriptor);
-        ProposalStatus {
-            progress: describe_progress(state, proposal.id, member_id, &proposal.progress, silent),
-            actions: proposal.actions.to_vec(),
-            yes_votes: proposal.yes_votes.iter().collect(),
-            no_votes: proposal.no_votes.iter().collect(),
-        }
+    let proposals = proposals.into_iter().map(|(member_id, proposal)| ProposalStatus {
+        progress: describe_proposal(state, member_id, proposal),
+        actions: proposal.actions.to_vec(),
+        yes_votes: proposal.yes_votes.iter().collect(),
+        no_votes: proposal.no_votes.iter().collect(),
     });
     let mut requests: Vec<_> = state.get_requests().iter().collect();
     requests.sort_by_key(|(_, request)| request.progress.queued_at.position);
-    let requests = requests.into_iter().map(|(member_id, request)| {
-        let silent =
-            request.action.get_descriptor().filter(|it| state.get_announced_id(it).is_none());
-        RequestStatus {
-            progress: describe_progress(state, request.id, member_id, &request.progress, silent),
-            action: (*request.action).clone(),
-        }
+    let requests = requests.into_iter().map(|(member_id, request)| RequestStatus {
+        progress: describe_request(state, member_id, request),
+        action: (*request.action).clone(),
     });
     ProposalsReply {
         quorum: state.get_configuration().get_committee().get_quorum(),
@@ -136,6 +135,35 @@ fn describe_proposals(state: &ControlState) -> ProposalsReply {
             change: (*pending.change).clone(),
         }),
     }
+}
+
+fn describe_proposal(state: &ControlState, id: &MemberId, proposal: &Proposal) -> ProgressStatus {
+    let silent_actions = proposal.actions.iter().filter(|action| state.lacks_announcement(action));
+    let silent = silent_actions.filter_map(Action::get_descriptor);
+    describe_progress(state, proposal.id, id, &proposal.progress, silent)
+}
+
+fn describe_request(
+    state: &ControlState,
+    id: &MemberId,
+    request: &control::Request,
+) -> ProgressStatus {
+    let silent = request.action.get_descriptor().filter(|it| state.get_announced_id(it).is_none());
+    describe_progress(state, request.id, id, &request.progress, silent)
+}
+
+/// Returns what the pending change, or else the oldest queued proposal or request, waits for.
+pub(super) fn find_waiting_reason(state: &ControlState) -> Option<String> {
+    if state.get_pending_change().is_some() {
+        return Some(describe_pending_change(state));
+    }
+    let proposals = (state.get_proposals().iter())
+        .filter(|(_, it)| it.progress.is_passed())
+        .map(|(id, it)| (it.progress.queued_at.position, describe_proposal(state, id, it)));
+    let requests = (state.get_requests().iter())
+        .filter(|(_, it)| it.progress.is_passed())
+        .map(|(id, it)| (it.progress.queued_at.position, describe_request(state, id, it)));
+    Some(proposals.chain(requests).min_by_key(|(position, _)| *position)?.1.reason)
 }
 
 /// Returns what the pending change of `state` waits for.
@@ -186,8 +214,12 @@ fn describe_progress<'a>(
         Stage::Queued if state.get_pending_change().is_some() => {
             (StageName::Queued, "it waits for the end of the pending change".to_owned())
         }
-        Stage::Queued if !state.is_assignment_complete() => (StageName::Queued, "it waits until a quorum stores the data of the last change of members (the churn limit)".to_owned()),
-Stage::Queued => {
+        Stage::Queued if !state.is_assignment_complete() => {
+            let reason = "it waits until a quorum stores the data of the last change of members \
+                          (the churn limit)";
+            (StageName::Queued, reason.to_owned())
+        }
+        Stage::Queued => {
             (StageName::Queued, "it waits for the next day's change of requests".to_owned())
         }
         Stage::Pending => (StageName::Pending, describe_pending_change(state)),

@@ -14,6 +14,7 @@ mod evidence;
 mod fair_queue;
 mod limits;
 mod live_window;
+mod member_monitor;
 mod membership;
 mod metrics;
 mod outcome_channel;
@@ -45,6 +46,7 @@ pub use transport::{Http1Request, read_http1_requests};
 use crate::ServerHandle;
 use crate::pool::{Priority, WorkerPool};
 use futures::FutureExt;
+pub(crate) use member_monitor::MemberReport;
 use parking_lot::Mutex;
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
@@ -124,11 +126,17 @@ pub async fn serve(
     tokio::try_join!(
         transport::accept_connections(listeners, &api, stream_runtime),
         control::submit_own_records(&api).map(Ok),
+        member_monitor::monitor_members(&api.handle, &home).map(Ok),
         control::resubmit_pending_events(&api).map(Ok),
         sync::relay_submissions(&api).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
-        quotas::measure_log(&api, api.handle.subscribe_blocks(), debt_file_pool, Arc::new(home))
-            .map(Ok),
+        quotas::measure_log(
+            &api,
+            api.handle.subscribe_blocks(),
+            debt_file_pool,
+            Arc::new(home.clone())
+        )
+        .map(Ok),
     )?;
     Ok(())
 }

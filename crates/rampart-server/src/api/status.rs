@@ -80,6 +80,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),
         history: get_history_status(api),
+        membership: handle.get_membership_status(),
         limits: get_limits(api),
     };
     reply::build_json(label, StatusCode::OK, status)

@@ -1,8 +1,9 @@
 //! The newest configuration that a server knows, and its own part in it.
 
 use super::ServerHandle;
+use crate::api::MemberReport;
 use rampart_core::ledger::Keyring;
-use rampart_types::api::Role;
+use rampart_types::api::{MembershipStatus, Role};
 use rampart_types::crypto::ServerSigner;
 use rampart_types::{Configuration, ConfigurationChain, MemberId, ServerIndex};
 use std::sync::Arc;
@@ -42,6 +43,15 @@ impl ServerHandle {
             }
             _ => Role::Mirror,
         }
+    }
+
+    /// Returns the summary of the members and proposals. It is at most a second old.
+    pub fn get_membership_status(&self) -> MembershipStatus {
+        self.get_member_report().status.clone()
+    }
+
+    pub(crate) fn get_member_report(&self) -> Arc<MemberReport> {
+        self.0.member_report.lock().clone()
     }
 
     /// Returns the signer of a member whose keys are those of the newest configuration.

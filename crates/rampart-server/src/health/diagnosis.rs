@@ -6,7 +6,6 @@ use crate::{PEER_PROTOCOL_VERSION, ServerHandle};
 use rampart_core::{
     Timestamp,
     consensus::{Admission, ResumeCause},
-    ledger::control::Stage,
 };
 use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
 use std::{collections::BTreeMap, time::Duration};
@@ -32,6 +31,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_consensus();
         diagnosis.check_membership();
         diagnosis.check_proposals();
+        diagnosis.check_margin();
         diagnosis.check_resume();
         diagnosis.check_evidence();
         diagnosis.check_peers();
@@ -55,6 +55,8 @@ pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Durati
         CauseCode::MissingEntries | CauseCode::ConflictingCopies | CauseCode::SlowServers => {
             handle.get_config().get_freshness_bound()
         }
+        // It outlasts the restart of a member.
+        CauseCode::QuorumMarginLow => handle.get_config().get_freshness_bound() * 12,
         _ => Duration::ZERO,
     }
 }
@@ -168,13 +170,7 @@ impl Diagnosis<'_> {
             return;
         };
         let proposals = state.get_proposals().values();
-        let unvoted_count = proposals
-            .clone()
-            .filter(|it| {
-                it.progress.stage == Stage::Voting
-                    && !(it.yes_votes | it.no_votes).contains(own_index)
-            })
-            .count();
+        let unvoted_count = proposals.clone().filter(|it| it.lacks_vote(own_index)).count();
         if unvoted_count > 0 {
             let message = format!(
                 "this member has not voted on {unvoted_count} of the open proposals; see `rampart proposal list`"
@@ -187,6 +183,21 @@ impl Diagnosis<'_> {
         if progress.any(|it| it.is_passed() && it.abort_count > 0) {
             let message = "a change has timed out before a quorum of its members was ready, and is retried; see `rampart proposal list`";
             self.add_cause(CauseCode::ChangeStalled, message);
+        }
+    }
+
+    fn check_margin(&mut self) {
+        let report = self.handle.get_member_report();
+        let (failed, max_faulty_count) = (report.failed_members, report.status.max_faulty_count);
+        if !failed.is_empty() && 2 * failed.len() >= max_faulty_count {
+            let servers: Vec<_> = failed.iter().map(|server| server.to_string()).collect();
+            let message = format!(
+                "{} members are absent or excluded (servers {}), and the federation tolerates \
+                 {max_faulty_count}; see `rampart member list`",
+                servers.len(),
+                format_list(&servers)
+            );
+            self.add_cause(CauseCode::QuorumMarginLow, message);
         }
     }
 

@@ -83,6 +83,7 @@ define_cause_codes! {
     Removed = "removed", Warning;
     /// The member lacks its share of the coin key.
     ShareMissing = "share_missing", Warning;
+    /// A passed change has timed out, and is retried.
     ChangeStalled = "change_stalled", Warning;
     /// Some peers are in another epoch.
     PeerEpochMismatch = "peer_epoch_mismatch", Warning;
@@ -112,10 +113,13 @@ define_cause_codes! {
     SlowServers = "slow_servers", Warning;
     /// The server refuses submissions because its queue of events is full.
     Overloaded = "overloaded", Info;
+    /// Half of the members that may fail are absent or excluded.
+    QuorumMarginLow = "quorum_margin_low", Warning;
     /// The file system of the data directory will soon be full.
     LowDiskSpace = "low_disk_space", Warning;
     /// The server cannot store its shard or a snapshot, and so submits no `seal` record.
     SealingDelayed = "sealing_delayed", Warning;
+    /// An open proposal lacks this member's vote.
     VoteRequested = "vote_requested", Info;
     /// The day's hash chain takes this server longer than `day_min_duration_ms`.
     SlowProver = "slow_prover", Warning;

@@ -37,6 +37,33 @@ pub struct MemberStatus {
     pub highest_version: u32,
     /// Whether it is the answering server, or has a working link to it.
     pub is_connected: bool,
+    /// For how long the answering member, while `current`, has seen no vertex of it. 0 if it is present.
+    pub absent_ms: u64,
+    /// The same in whole periods of `day_min_duration_ms`.
+    pub absent_days: u64,
+}
+
+/// The summary of the members and proposals in `GET /v1/status`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipStatus {
+    /// The number of members that may fail: `f`.
+    pub max_faulty_count: usize,
+    /// The members without a vertex for a freshness bound. `None` unless the server is a member.
+    pub absent_member_count: Option<usize>,
+    /// `f` less the absent or excluded members. `None` unless the server is a member.
+    pub fault_margin: Option<i64>,
+    /// The version of the active configuration.
+    pub protocol_version: u32,
+    /// The highest version that this server's program implements.
+    pub highest_version: u32,
+    /// The members that have announced a version above `protocol_version`.
+    pub upgraded_member_count: usize,
+    /// The proposals that are voted on, queued or pending.
+    pub open_proposal_count: usize,
+    /// The proposals that are voted on, and lack this member's vote.
+    pub unvoted_proposal_count: usize,
+    /// What the pending change, or else the oldest queued proposal or request, waits for.
+    pub waiting_reason: Option<String>,
 }
 
 /// The reply of `GET /v1/proposals`.

@@ -66,6 +66,8 @@ pub struct Status {
     pub disk: Option<DiskSpace>,
     #[serde(default)]
     pub history: HistoryStatus,
+    #[serde(default)]
+    pub membership: super::MembershipStatus,
     pub limits: Limits,
 }
 

@@ -149,12 +149,16 @@ async fn list_members(arguments: ListArguments, output: Output) -> Result<()> {
         reply.body.members.len(),
         reply.label.state,
     );
-    for MemberStatus { index, member, address, highest_version, is_connected } in
-        &reply.body.members
-    {
+    for status in &reply.body.members {
+        let MemberStatus { index, member, address, highest_version, is_connected, .. } = status;
+        let absence = match (status.absent_ms, status.absent_days) {
+            (0, _) => String::new(),
+            (absent_ms, 0) => format!(", absent for {} s", absent_ms / 1000),
+            (_, absent_days) => format!(", absent for {absent_days} days"),
+        };
         writeln!(
             text,
-            "{:>4}  {}  {}, version {highest_version}, {}, {}",
+            "{:>4}  {}  {}, version {highest_version}, {}, {}{absence}",
             index.0,
             member.id,
             escape_text(&member.name),

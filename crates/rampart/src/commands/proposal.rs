@@ -1,7 +1,10 @@
 //! `rampart proposal create`, `list` and `vote`.
 
 use super::control_session::{ControlSession, HomeArguments, ListArguments};
-use crate::{ceremony::read_descriptor, output::Output};
+use crate::{
+    ceremony::read_descriptor,
+    output::{Output, print_diagnostic},
+};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use rampart_client::{ServerClient, escape_text};
@@ -13,6 +16,7 @@ use rampart_types::{
     Action, Configuration, EventId, MAX_ACTION_COUNT, Member, MemberId, ParameterValue, Parameters,
     Record, RequestAction,
 };
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 
 /// The subcommands of `rampart proposal`.
@@ -54,6 +58,9 @@ pub struct ActionArguments {
     /// Remove the member with this name or ID; may be repeated
     #[arg(long = "remove", value_name = "MEMBER")]
     removals: Vec<String>,
+    /// Remove the members that this server has missed for so many days, as far as min_member_count allows
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u64).range(1..))]
+    remove_absent_days: Option<u64>,
     /// Remove a member only together with the addition of a server; may be repeated
     #[arg(long = "replace", value_name = "MEMBER=DESCRIPTOR_FILE", value_parser = split_pair)]
     replacements: Vec<(String, String)>,
@@ -88,8 +95,12 @@ async fn create_proposal(
     arguments: ActionArguments,
     output: Output,
 ) -> Result<()> {
-    let actions =
-        build_actions(&session.configuration, arguments).context("the proposal is invalid")?;
+    let absent_members = match arguments.remove_absent_days {
+        Some(day_count) => fetch_absent_members(session, day_count).await?,
+        None => Vec::new(),
+    };
+    let actions = build_actions(&session.configuration, arguments, absent_members)
+        .context("the proposal is invalid")?;
     let proposals = session.server.get_proposals().await?.body.proposals;
     let own_id = session.get_own_member().id;
     if let Some(previous) = proposals.iter().find(|it| it.progress.member_id == own_id) {
@@ -110,8 +121,50 @@ async fn create_proposal(
     print_proposal(session, id, output).await
 }
 
+/// Returns the members that the server has missed for `day_count` days, the longest absent first.
+async fn fetch_absent_members(session: &ControlSession, day_count: u64) -> Result<Vec<MemberId>> {
+    let mut members = session.server.get_members().await?.body.members;
+    members.retain(|it| it.absent_days >= day_count);
+    members.sort_by_key(|it| Reverse(it.absent_days));
+    ensure!(
+        !members.is_empty(),
+        "the server has missed no member for {day_count} days; see `rampart member list`"
+    );
+    Ok(members.into_iter().map(|it| it.member.id).collect())
+}
+
+/// Adds the removals of `absent_members` while more than `min_member_count` members remain. It
+/// always adds one, so that `plan_proposal` names that limit.
+fn add_absent_removals(
+    configuration: &Configuration,
+    actions: &mut Vec<Action>,
+    mut absent_members: Vec<MemberId>,
+) {
+    absent_members.retain(|id| {
+        !actions.iter().any(|action| {
+            matches!(action, Action::Remove(member_id) | Action::Replace { member_id, .. }
+                if member_id == id)
+        })
+    });
+    for (count, id) in absent_members.iter().enumerate() {
+        actions.push(Action::Remove(*id));
+        let result = plan_proposal(configuration, &*actions);
+        if count > 0 && matches!(result, Err(ChangeError::TooFewMembers { .. })) {
+            actions.pop();
+            return print_diagnostic(format_args!(
+                "warning: min_member_count keeps {} of the absent members; replace those",
+                absent_members.len() - count
+            ));
+        }
+    }
+}
+
 /// Returns the actions of `arguments`, if they apply to `configuration`.
-fn build_actions(configuration: &Configuration, arguments: ActionArguments) -> Result<Vec<Action>> {
+fn build_actions(
+    configuration: &Configuration,
+    arguments: ActionArguments,
+    absent_members: Vec<MemberId>,
+) -> Result<Vec<Action>> {
     let mut actions = Vec::new();
     for path in &arguments.additions {
         actions.push(Action::Add(read_member_descriptor(path)?));
@@ -135,6 +188,7 @@ fn build_actions(configuration: &Configuration, arguments: ActionArguments) -> R
     );
     actions.extend(arguments.protocol_version.map(Action::SetProtocolVersion));
     actions.extend(arguments.ignores_churn_limit.then_some(Action::IgnoreChurnLimit));
+    add_absent_removals(configuration, &mut actions, absent_members);
     let action_count = actions.len();
     ensure!(
         action_count <= MAX_ACTION_COUNT,

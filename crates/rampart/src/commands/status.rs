@@ -107,6 +107,7 @@ fn describe_cause(cause: &Cause) -> String {
 /// The server's strings are escaped, so that it cannot send control sequences to the terminal.
 fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> String {
     let Status { history, peers, day_progress: progress, submit_latency_ms: latency, .. } = status;
+    let membership = &status.membership;
     let to_percent = |done, total: u64| (100.0 * done as f64 / total.max(1) as f64).min(100.0);
     let chain_percent = to_percent(progress.completed_iterations, progress.day_iterations);
     let clock_percent = to_percent(progress.elapsed_ms, progress.day_min_duration_ms);
@@ -139,6 +140,25 @@ fn describe_status(Labelled { label, body: status }: &Labelled<Status>) -> Strin
             "peers",
             Some(format!("{connected_count} of {total_count} ({} required)", peers.required_count)),
         ),
+        (
+            "members",
+            membership.absent_member_count.zip(membership.fault_margin).map(|(count, margin)| {
+                format!("{count} of {} absent, {margin} more may fail", status.member_count)
+            }),
+        ),
+        (
+            "protocol",
+            (membership.upgraded_member_count > 0).then(|| {
+                let (version, count) =
+                    (membership.protocol_version, membership.upgraded_member_count);
+                format!("version {version}; {count} members implement a later one")
+            }),
+        ),
+        (
+            "open proposals",
+            Some(membership.open_proposal_count).filter(|it| *it > 0).map(|it| it.to_string()),
+        ),
+        ("change", membership.waiting_reason.as_deref().map(rampart_client::escape_text)),
         ("free disk", status.disk.map(|disk| format!("{:.1} GB", disk.free_bytes as f64 / 1e9))),
         ("pending events", Some(status.pending_event_count.to_string())),
         (

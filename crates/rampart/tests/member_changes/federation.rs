@@ -2,7 +2,7 @@
 
 use crate::support::command::{CommandResult, RunningCommand, run_rampart};
 use crate::support::{TestCluster, wait_until};
-use rampart::cluster::{PortRange, find_free_ports};
+use rampart::cluster::{FederationSpec, PortRange, find_free_ports};
 use rampart_client::{FederationClient, SubmitOutcome};
 use rampart_types::api::Receipt;
 use rampart_types::{EventKind, crypto::AccountSigner};
@@ -35,9 +35,19 @@ impl TestFederation {
         server_count: usize,
         day_min_duration_ms: u64,
     ) -> Self {
+        Self::start_with(founder_count, server_count, |spec| {
+            spec.parameters.day_min_duration_ms = day_min_duration_ms
+        })
+    }
+
+    pub fn start_with(
+        founder_count: usize,
+        server_count: usize,
+        customize: impl FnOnce(&mut FederationSpec),
+    ) -> Self {
         let cluster = TestCluster::start_with(founder_count, |spec| {
-            (spec.test_account_count, spec.parameters.day_min_duration_ms) =
-                (1, day_min_duration_ms);
+            spec.test_account_count = 1;
+            customize(spec)
         });
         let ports = find_free_ports(2 * server_count).unwrap();
         let mut urls = cluster.get_urls();

@@ -1,6 +1,7 @@
 //! Servers join, leave and rotate their keys, through the commands of real operators.
 
 mod federation;
+mod policies;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -247,4 +248,7 @@ fn members_report_a_missing_vote_and_a_change_that_has_timed_out() {
     assert!(!status.contains("vote_requested") && !status.contains("change_stalled"), "{status}");
     federation.pass_proposal(&[1, 2, 3], "--protocol-version 1000");
     federation.wait_for_cause(0, "change_stalled");
+    let summary = &federation.wait_for_status(0, "state", "current")["membership"];
+    assert_eq!(summary["open_proposal_count"], 2, "{summary}");
+    assert!(summary["waiting_reason"].to_string().contains("protocol version 1000"), "{summary}");
 }

@@ -210,6 +210,13 @@ impl ControlState {
             Some(Record::Holding { assignment_digest }) => {
                 state.apply_holding(&key, assignment_digest, now)
             }
+            Some(Record::PolicyVote { proposal_id }) => {
+                let voter = state.members.find_by_key(&key).map(|(index, _)| index);
+                let proposal = state.proposals.values().find(|it| it.id == proposal_id);
+                if voter.zip(proposal).is_some_and(|(voter, it)| it.lacks_vote(voter)) {
+                    state.apply_vote(&key, proposal_id, true, now)
+                }
+            }
             None => {}
         }
         Verdict::Accepted

@@ -1,0 +1,116 @@
+//! The proposals for which a server votes without its operator (M3).
+
+use super::{ControlState, Observations, Proposal, Stage, plan_proposal};
+use rampart_types::{
+    Action, Configuration, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, MemberId, ParameterValue,
+    Record,
+};
+use std::collections::BTreeSet;
+
+/// The days for which the followed members must have supported a proposal. In that time an operator
+/// can vote otherwise, and the owner of a stolen key can withdraw its vote.
+const ENDORSEMENT_DAYS: u64 = 3;
+
+/// The local settings `vote_*`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VotePolicy {
+    /// The absence after which a member may be removed. 0 disables the rule.
+    pub absent_days: u64,
+    /// The share of the members that must announce a version before it is raised. 0 disables the rule.
+    pub version_percent: u64,
+    /// The members whose majority this server follows.
+    pub followed_members: BTreeSet<MemberId>,
+}
+
+impl Default for VotePolicy {
+    fn default() -> Self {
+        Self { absent_days: 30, version_percent: 90, followed_members: BTreeSet::new() }
+    }
+}
+
+impl VotePolicy {
+    /// Returns the votes of the member `own_id` on the open proposals that lack one.
+    pub fn list_missing_votes(
+        &self,
+        state: &ControlState,
+        own_id: &MemberId,
+        observations: &Observations,
+    ) -> Vec<Record> {
+        let configuration = state.get_configuration();
+        let Some(own_index) = configuration.find_member(own_id) else { return Vec::new() };
+        let supported = state.get_proposals().values().filter(|proposal| {
+            proposal.lacks_vote(own_index)
+                && self.supports_proposal(state, proposal, observations)
+                && proposal.actions.iter().all(is_permitted)
+                && plan_proposal(configuration, &*proposal.actions).is_ok()
+        });
+        supported.map(|proposal| Record::PolicyVote { proposal_id: proposal.id }).collect()
+    }
+
+    fn supports_proposal(
+        &self,
+        state: &ControlState,
+        proposal: &Proposal,
+        observations: &Observations,
+    ) -> bool {
+        let has_lasted = |duration_ms: Option<&u64>, day_count| {
+            duration_ms.is_some_and(|it| state.convert_to_days(*it) >= day_count)
+        };
+        let removes_absent_member = |action: &Action| {
+            matches!(action, Action::Remove(id)
+                if has_lasted(observations.absent_ms.get(id), self.absent_days))
+        };
+        let is_announced_version = |version| {
+            let member_count = state.get_configuration().members.len() as u64;
+            state.count_members_with_version(version) as u64 * 100
+                >= member_count * self.version_percent
+        };
+        (self.absent_days > 0 && proposal.actions.iter().all(removes_absent_member))
+            || matches!(*proposal.actions, [Action::SetProtocolVersion(version)]
+                if self.version_percent > 0 && is_announced_version(version))
+            || (has_lasted(observations.endorsed_ms.get(&proposal.id), ENDORSEMENT_DAYS)
+                && self.is_endorsed(state.get_configuration(), proposal))
+    }
+
+    /// Returns whether most followed members vote for `proposal`. One that has left counts against it.
+    pub(super) fn is_endorsed(&self, configuration: &Configuration, proposal: &Proposal) -> bool {
+        let indexes = self.followed_members.iter().filter_map(|id| configuration.find_member(id));
+        2 * indexes.filter(|it| proposal.yes_votes.contains(*it)).count()
+            > self.followed_members.len()
+    }
+}
+
+/// Returns `false` for an action that weakens a safeguard, or that would halt this server.
+fn is_permitted(action: &Action) -> bool {
+    match action {
+        Action::IgnoreChurnLimit => false,
+        // Beside an addition, even a higher value can undercut the automatic increase.
+        Action::SetParameter { name, .. } => name != MIN_MEMBER_COUNT_NAME,
+        Action::SetProtocolVersion(version) => *version <= MAX_PROTOCOL_VERSION,
+        _ => true,
+    }
+}
+
+impl Proposal {
+    /// Returns whether the proposal has not passed, and `member` has not voted on it.
+    pub fn lacks_vote(&self, member: rampart_types::ServerIndex) -> bool {
+        self.progress.stage == Stage::Voting && !(self.yes_votes | self.no_votes).contains(member)
+    }
+}
+
+impl ControlState {
+    /// Returns the number of members that implement `version`, which is above the active one.
+    pub fn count_members_with_version(&self, version: u32) -> usize {
+        let members = self.get_configuration().members.iter();
+        let announcements = members.filter_map(|it| self.get_announcement(&it.identity_key));
+        announcements.filter(|it| it.highest_version >= version).count()
+    }
+
+    /// Returns the number of whole periods of `day_min_duration_ms` in `duration_ms`.
+    pub fn convert_to_days(&self, duration_ms: u64) -> u64 {
+        match self.get_configuration().parameters.get("day_min_duration_ms") {
+            Some(ParameterValue::Integer(day_ms)) => duration_ms / day_ms,
+            _ => unreachable!("every configuration has a positive day_min_duration_ms"),
+        }
+    }
+}

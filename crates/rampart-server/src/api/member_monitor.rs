@@ -1,0 +1,115 @@
+//! Observes the members, and derives the status of the membership and the policy's votes (M3).
+
+use super::membership::find_waiting_reason;
+use crate::{Home, ServerHandle, files::read_json, read_clock};
+use rampart_core::ledger::control::{
+    ControlState, DagSample, MemberObserver, Observations, Stage, VotePolicy,
+};
+use rampart_storage::atomic_file::replace_file;
+use rampart_types::api::{MembershipStatus, ServerState};
+use rampart_types::{MAX_PROTOCOL_VERSION, MemberId, Record, ServerSet};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+/// The file in `data/` that holds the [`Observations`]. Without it they start at zero.
+const OBSERVATIONS_FILE_NAME: &str = "observations.json";
+const SAMPLES_PER_FRESHNESS_BOUND: u32 = 5;
+/// A restart forgets at most the observations of this many freshness bounds: one minute by default.
+const STORE_INTERVAL_FACTOR: u32 = 12;
+
+/// The result of the latest sample.
+#[derive(Default)]
+pub(crate) struct MemberReport {
+    pub status: MembershipStatus,
+    /// The members without a vertex for at least a freshness bound.
+    pub absent_ms: BTreeMap<MemberId, u64>,
+    /// Those members, and the excluded ones.
+    pub failed_members: ServerSet,
+    pub policy_votes: Vec<Record>,
+}
+
+/// Publishes a [`MemberReport`] regularly, forever.
+pub(super) async fn monitor_members(handle: &ServerHandle, home: &Home) {
+    let (bound, policy) =
+        (handle.get_config().get_freshness_bound(), handle.get_config().build_vote_policy());
+    let path = home.get_data_directory().join(OBSERVATIONS_FILE_NAME);
+    let (mut stored, mut stored_at) = (read_observations(path.clone()).await, read_clock());
+    let mut observer = MemberObserver::new(stored.clone(), bound);
+    loop {
+        if let Some(state) = handle.get_control_state() {
+            let (consensus, own_index) = (handle.get_consensus_status(), handle.get_member_index());
+            let sample = DagSample {
+                configuration_number: consensus.configuration_number,
+                latest_rounds: &consensus.latest_rounds,
+                present_members: consensus.follower_peers | own_index.into_iter().collect(),
+                is_complete: handle.get_label().state == ServerState::Current
+                    && !consensus.is_follower,
+            };
+            observer.add_sample(read_clock(), &sample, &state, &policy);
+            let observations = observer.collect_confirmed_observations();
+            let is_due = read_clock() >= stored_at + bound * STORE_INTERVAL_FACTOR;
+            if is_due && observer.is_confirmed() && observations != stored {
+                (stored, stored_at) = (observations.clone(), read_clock());
+                write_observations(path.clone(), &stored);
+            }
+            *handle.0.member_report.lock() =
+                Arc::new(build_report(handle, &state, &policy, observations));
+        }
+        tokio::time::sleep((bound / SAMPLES_PER_FRESHNESS_BOUND).min(Duration::from_secs(1))).await;
+    }
+}
+
+fn build_report(
+    handle: &ServerHandle,
+    state: &ControlState,
+    policy: &VotePolicy,
+    observations: Observations,
+) -> MemberReport {
+    let (configuration, consensus) = (state.get_configuration(), handle.get_consensus_status());
+    let own = handle.get_member_id().and_then(|id| Some((id, configuration.find_member(&id)?)));
+    let absent_ms = own.map(|_| observations.absent_ms.clone()).unwrap_or_default();
+    let absent = configuration.iter_members().filter(|(_, it)| absent_ms.contains_key(&it.id));
+    let absent: ServerSet = absent.map(|(index, _)| index).collect();
+    let excluded = consensus.equivocations.iter().filter(|it| {
+        consensus.configuration_number == configuration.number
+            && it.excluded_until > consensus.round
+    });
+    let failed_members = absent | excluded.map(|it| it.first.author).collect();
+    let max_faulty_count = configuration.get_committee().get_max_faulty();
+    let proposals = state.get_proposals().values();
+    let status = MembershipStatus {
+        max_faulty_count,
+        absent_member_count: own.map(|_| absent.len()),
+        fault_margin: own.map(|_| max_faulty_count as i64 - failed_members.len() as i64),
+        protocol_version: configuration.protocol_version,
+        highest_version: MAX_PROTOCOL_VERSION,
+        upgraded_member_count: state
+            .count_members_with_version(configuration.protocol_version.saturating_add(1)),
+        open_proposal_count: (proposals.clone())
+            .filter(|it| it.progress.stage == Stage::Voting || it.progress.is_passed())
+            .count(),
+        unvoted_proposal_count: own
+            .map_or(0, |(_, index)| proposals.filter(|it| it.lacks_vote(index)).count()),
+        waiting_reason: find_waiting_reason(state),
+    };
+    let policy_votes =
+        own.map_or(Vec::new(), |(id, _)| policy.list_missing_votes(state, &id, &observations));
+    MemberReport { status, absent_ms, failed_members, policy_votes }
+}
+
+async fn read_observations(path: PathBuf) -> Observations {
+    let read = move || {
+        let result = path.exists().then(|| read_json(&path, "file of observations"))?;
+        result.inspect_err(|error| tracing::warn!("absences start at zero: {error:#}")).ok()
+    };
+    tokio::task::spawn_blocking(read).await.ok().flatten().unwrap_or_default()
+}
+
+/// Does not wait for the write, so that a stalled disk delays no sample.
+fn write_observations(path: PathBuf, observations: &Observations) {
+    let bytes = serde_json::to_vec(observations).expect("the keys are strings");
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = replace_file(&path, &bytes[..]) {
+            tracing::warn!(%error, "cannot write data/{OBSERVATIONS_FILE_NAME}");
+        }
+    });
+}
