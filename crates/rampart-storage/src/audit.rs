@@ -1,31 +1,26 @@
 //! Checks a whole stored log against the genesis file alone, on all cores.
 
 mod base;
+mod days;
+mod entries;
 
 use crate::accounts::{Fingerprint, RegistrationTable};
 use crate::{AccountFile, LogReader};
 use bytes::Bytes;
-use rampart_core::ledger::control::{ActivatedChange, ControlState};
+use rampart_core::ledger::control::ActivatedChange;
 use rampart_core::ledger::{
     Application, DayRecordKey, EventOutcome, Executor, PREFETCHED_EVENT_COUNT, StoreError,
 };
 use rampart_types::crypto::{QuorumError, Verifier};
-use rampart_types::day_proof::{
-    self, DayProof, DayProofError, DayProver, SEGMENT_GROUP_SIZE, get_segment_count,
-};
+use rampart_types::day_proof::DayProofError;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
     CertifiedState, CommitIndex, Configuration, ControlSummary, Day, DayEnd, Digest, Entry,
     EntryContent, EntryError, Event, EventKind, Federation, Position, Transition, Verdict,
 };
 use rayon::prelude::*;
-use std::iter::Peekable;
-use std::sync::Arc;
+use std::{io, iter::Peekable, ops::RangeInclusive, sync::Arc};
 
-/// The entry bytes that one thread decodes and verifies at a time.
-const CHUNK_BYTES: usize = 256 << 10;
-/// The chunks for each thread in one batch. At most two batches are in memory.
-const BATCH_CHUNKS_PER_THREAD: usize = 4;
 /// The limit on matched states that wait for the verification of their signatures.
 const MAX_UNVERIFIED_STATE_COUNT: usize = 4096;
 
@@ -60,6 +55,10 @@ pub enum AuditError {
     MissingSnapshot(Position),
     #[error("the log has no seal of the snapshot at position {0}, at which the audit has started")]
     UnsealedSnapshot(Position),
+    #[error("the entries of the stripe at position {0} do not have the certified root")]
+    StripeRoot(Position),
+    #[error("cannot read the history: {0}")]
+    History(io::Error),
     #[error("stored proof of day {0} is corrupt")]
     CorruptDayProof(Day),
     #[error("certificate of day {0} is invalid: {1}")]
@@ -76,6 +75,8 @@ pub struct AuditReport {
     /// The first checked position. Above 1, the audit trusts a sealed snapshot for all before it.
     pub first_position: Position,
     pub entry_count: u64,
+    /// Stored entries before `first_position`. Only their signatures and their inclusion are checked.
+    pub older_entry_count: u64,
     pub certificate_count: u64,
     pub day_count: u64,
     /// Days whose proof was not stored, so that the audit computed the chain itself.
@@ -95,6 +96,19 @@ pub enum AuditProgress {
     Entries(u64),
     /// Steps of day chains. Each ended day has `day_iterations`.
     DayIterations(u64),
+}
+
+/// Returns one or more encoded entries from the start of a range on, and their count.
+pub type HistoryReader<'a> =
+    dyn Fn(RangeInclusive<Position>) -> io::Result<(Bytes, u64)> + Sync + 'a;
+
+/// Where the replay of a log without its first entries starts.
+#[derive(Clone, Copy)]
+pub enum AuditStart<'a> {
+    /// At the oldest snapshot after `skipped_count` others, which a running server removes first.
+    Snapshot { skipped_count: usize },
+    /// At position 1, with the entries that the log lacks from an export or an archive.
+    Genesis(&'a HistoryReader<'a>),
 }
 
 /// The inputs of an audit.
@@ -140,6 +154,15 @@ struct Replay<I: Iterator> {
 impl Audit<'_> {
     /// Replays every entry with `application`, and verifies every signature and day proof.
     pub fn run(&self, application: Box<dyn Application>) -> Result<AuditReport, AuditError> {
+        self.run_from(AuditStart::Snapshot { skipped_count: 0 }, application)
+    }
+
+    /// Like [`Self::run`], from `start`.
+    pub fn run_from(
+        &self,
+        start: AuditStart,
+        application: Box<dyn Application>,
+    ) -> Result<AuditReport, AuditError> {
         let hash_seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
         let mut replay = Replay {
             executor: Executor::new(self.federation, application, hash_seed),
@@ -156,7 +179,12 @@ impl Audit<'_> {
             withheld_body_count: 0,
             unsealed_digest: None,
         };
-        self.restore_base(&mut replay)?;
+        let history = match start {
+            AuditStart::Snapshot { skipped_count } => {
+                self.restore_base(&mut replay, skipped_count).map(|()| None)?
+            }
+            AuditStart::Genesis(history) => Some(history),
+        };
         let (first_position, first_day_count) =
             (replay.executor.get_log_size() + 1, replay.day_ends.len());
         let mut next_position = first_position;
@@ -168,7 +196,7 @@ impl Audit<'_> {
                 || self.replay_batch(&mut replay, batch),
                 || {
                     rayon::join(
-                        || self.read_batch(&mut next_position),
+                        || self.read_batch(&mut next_position, self.log.get_log_size(), history),
                         || self.verify_states(&states),
                     )
                 },
@@ -199,6 +227,7 @@ impl Audit<'_> {
             certificate_count: replay.state_count,
             first_position,
             entry_count: replay.frontier.get_size() + 1 - first_position.0,
+            older_entry_count: self.verify_older_entries(first_position - 1)?,
             day_count: (replay.day_ends.len() - first_day_count) as u64,
             recomputed_day_count: self.verify_days(
                 &replay.day_ends,
@@ -209,41 +238,6 @@ impl Audit<'_> {
             dropped_body_count: replay.dropped_body_count,
             withheld_body_count: replay.withheld_body_count,
             log_root: replay.frontier.compute_root(),
-        })
-    }
-
-    fn read_batch(&self, next_position: &mut Position) -> Result<Vec<VerifiedChunk>, AuditError> {
-        let log_size = self.log.get_log_size();
-        let mut chunks = Vec::new();
-        while *next_position <= log_size
-            && chunks.len() < BATCH_CHUNKS_PER_THREAD * rayon::current_num_threads()
-        {
-            let positions = *next_position..=log_size;
-            let (bytes, entry_count) = self.log.read_encoded_entries(positions, CHUNK_BYTES)?;
-            chunks.push((*next_position, bytes));
-            *next_position = *next_position + entry_count;
-        }
-        let results = chunks.into_par_iter().map(|(first, bytes)| self.verify_chunk(first, bytes));
-        results.collect::<Vec<_>>().into_iter().collect()
-    }
-
-    fn verify_chunk(&self, first: Position, bytes: Bytes) -> Result<VerifiedChunk, AuditError> {
-        let entries = Entry::decode_all_with_stubs(&self.federation.id, first, bytes)?;
-        let (positions, events): (Vec<_>, Vec<_>) = (entries.iter())
-            .filter_map(|entry| match &entry.content {
-                EntryContent::Event { event, .. } => Some((entry.position, event)),
-                EntryContent::DayEnd(_) => None,
-            })
-            .unzip();
-        if let Some(index) = self.verifier.find_invalid_events(&events).first() {
-            return Err(AuditError::EventSignature(positions[*index]));
-        }
-        let authors: Vec<_> = events.iter().map(|event| event.get_header().account).collect();
-        let author_ages = self.accounts.get_ages(&authors);
-        Ok(VerifiedChunk {
-            leaf_hashes: Entry::compute_leaf_hashes(&entries),
-            entries,
-            author_ages,
         })
     }
 
@@ -341,69 +335,6 @@ impl Audit<'_> {
             .is_some_and(is_valid)
             .then_some(())
             .ok_or(AuditError::InvalidTransition(position))
-    }
-
-    /// Returns the number of proofs that were not stored.
-    fn verify_days(
-        &self,
-        day_ends: &[(DayEnd, Arc<Configuration>)],
-        skipped_count: usize,
-        control_state: &ControlState,
-    ) -> Result<u64, AuditError> {
-        let results = day_ends.par_iter().enumerate().skip(skipped_count).map(
-            |(index, (day_end, signers))| {
-                let seed = match index.checked_sub(1) {
-                    Some(previous) => {
-                        day_proof::compute_next_seed(&self.federation.id, &day_ends[previous].0)
-                    }
-                    None => day_proof::compute_first_seed(&self.federation.id),
-                };
-                let parameters = control_state
-                    .find_day_parameters(self.federation.get_parameters(), day_end.certificate.day);
-                self.verify_day((day_end, signers), seed, parameters.iterations).map(u64::from)
-            },
-        );
-        results.collect::<Vec<_>>().into_iter().sum()
-    }
-
-    /// Returns whether the proof had to be recomputed.
-    fn verify_day(
-        &self,
-        (day_end, signers): (&DayEnd, &Configuration),
-        seed: Digest,
-        iterations: u64,
-    ) -> Result<bool, AuditError> {
-        let (certificate, day) = (&day_end.certificate, day_end.certificate.day);
-        (signers.verify_quorum(self.verifier, &certificate.to_statement(), &certificate.quorum))
-            .map_err(|error| AuditError::DayCertificate(day, error))?;
-        let is_certified = |proof: &DayProof| {
-            (proof.day, proof.seed, proof.compute_digest()) == (day, seed, certificate.proof_digest)
-        };
-        let group_count = get_segment_count(iterations).div_ceil(SEGMENT_GROUP_SIZE);
-        let group_iterations = iterations.div_ceil(group_count as u64);
-        // A running server can add a proof at any time, and removes none.
-        let has_file = self.log.has_day_record_file(DayRecordKey::Proof(day))?;
-        let Some(record) = self.log.read_day_record(DayRecordKey::Proof(day))? else {
-            if has_file {
-                return Err(AuditError::CorruptDayProof(day));
-            }
-            let mut prover = DayProver::new(day, seed, iterations);
-            while prover.get_proof().is_none() {
-                prover.advance(group_iterations);
-                (self.report_progress)(AuditProgress::DayIterations(group_iterations));
-            }
-            let is_valid = prover.get_proof().is_some_and(is_certified);
-            return is_valid.then_some(true).ok_or(AuditError::DayProofMismatch(day));
-        };
-        let proof = borsh::from_slice(&record).ok().filter(is_certified);
-        let proof = proof.ok_or(AuditError::DayProofMismatch(day))?;
-        let error = (0..group_count).into_par_iter().find_map_first(|group| {
-            let segments = group * SEGMENT_GROUP_SIZE..(group + 1) * SEGMENT_GROUP_SIZE;
-            let result = proof.verify_segments(iterations, segments);
-            (self.report_progress)(AuditProgress::DayIterations(group_iterations));
-            result.err()
-        });
-        error.map_or(Ok(false), |error| Err(AuditError::DayProof(day, error)))
     }
 }
 

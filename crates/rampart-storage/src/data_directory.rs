@@ -4,6 +4,7 @@ use crate::{
     AccountFile, DirectorySecret, Disk, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
     checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
     log::{LogOptions, recover_log},
+    read_live_directory,
     unreadable_pages::{PAGE_BYTES, ZeroFillDisk},
 };
 use rampart_core::ledger::StoreError;
@@ -11,8 +12,6 @@ use rampart_core::protocol::WalContents;
 use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
 
-/// The limit on read-only recoveries of a log whose files keep changing.
-const MAX_READ_ONLY_ATTEMPT_COUNT: usize = 10;
 /// The format version of a data directory.
 pub const FORMAT_VERSION: u8 = 5;
 /// Holds the format version and the federation ID.
@@ -144,29 +143,12 @@ pub fn open_log_read_only(
     // Each segment's header has its salt too.
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(&[0; 32]));
     let config = StorageConfig::default();
-    let mut attempt_count = 0;
-    let log = loop {
-        let (files, view, accounts) = (disk.list_files()?, disk.clone(), accounts.clone());
-        let log = recover_log(LogOptions {
-            disk: view,
-            federation,
-            accounts,
-            secret,
-            config,
-            is_writable: false,
-        })?;
-        attempt_count += 1;
-        // A block that a running server writes across two segments can look torn.
-        if log.doubt_cause.is_none()
-            || attempt_count == MAX_READ_ONLY_ATTEMPT_COUNT
-            || disk.list_files()? == files
-        {
-            break log;
-        }
-    };
-    if let Some(cause) = log.loss_cause {
-        return Err(OpenError::DamagedLog(cause));
-    }
+    let log = read_live_directory(&*disk, |_| {
+        let (disk, accounts, is_writable) = (disk.clone(), accounts.clone(), false);
+        let log =
+            recover_log(LogOptions { disk, federation, accounts, secret, config, is_writable })?;
+        log.loss_cause.clone().map_or(Ok(log), |cause| Err(OpenError::DamagedLog(cause)))
+    })?;
     let mut reader = log.store.create_reader();
     reader.doubt_cause = log.doubt_cause.filter(|_| !is_new).map(Into::into);
     Ok(reader)

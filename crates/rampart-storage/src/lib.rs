@@ -16,6 +16,7 @@ mod disk;
 mod error;
 mod file_disk;
 mod index;
+mod live_directory;
 mod log;
 mod overlay_disk;
 mod read_retries;
@@ -32,6 +33,7 @@ pub use data_directory::*;
 pub use directory_store::DirectoryStore;
 pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
+pub use live_directory::read_live_directory;
 pub use log::{
     ErasedEvents, FilterIndexer, LogMaintenance, LogReader, LogStore, Matches, Scrubber,
     SearchLimits, is_erasure_complete,

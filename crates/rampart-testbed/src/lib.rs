@@ -3,6 +3,7 @@
 pub mod byzantine;
 pub mod cluster;
 pub mod forged_frames;
+pub mod interleaved_disk;
 mod launch;
 pub mod memory_disk;
 pub mod opaque;

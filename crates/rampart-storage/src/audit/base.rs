@@ -2,6 +2,7 @@
 
 use super::{Audit, AuditError, AuditProgress, Replay};
 use rampart_core::ledger::StoreError;
+use rampart_core::ledger::sealing::KEPT_SNAPSHOT_COUNT;
 use rampart_core::ledger::snapshot::SnapshotList;
 use rampart_types::{CertifiedState, DayEnd, Position};
 
@@ -10,6 +11,7 @@ impl Audit<'_> {
     pub(super) fn restore_base(
         &self,
         replay: &mut Replay<impl Iterator<Item = Result<CertifiedState, StoreError>>>,
+        skipped_count: usize,
     ) -> Result<(), AuditError> {
         let (stores, first_position) =
             (self.log.build_history_stores(), self.log.get_first_position());
@@ -17,7 +19,12 @@ impl Audit<'_> {
             return Ok(());
         }
         let build_error = || AuditError::MissingSnapshot(first_position);
-        let snapshot = stores.iter_base_snapshots()?.next().ok_or_else(build_error)??;
+        // The newer half of the kept snapshots stays a candidate, so that the first is sealed.
+        let spare_count = (stores.snapshots.list_snapshots().map_err(StoreError::from)?.len() + 1)
+            .saturating_sub(KEPT_SNAPSHOT_COUNT as usize / 2);
+        let skipped_count = skipped_count.min(spare_count).min(KEPT_SNAPSHOT_COUNT as usize / 2);
+        let snapshot =
+            stores.iter_base_snapshots()?.nth(skipped_count).ok_or_else(build_error)??;
         let day_ends =
             stores.snapshots.read_rows::<(Position, DayEnd)>(&snapshot, SnapshotList::DayEnds);
         let is_intact = replay
@@ -42,7 +49,7 @@ impl Audit<'_> {
             it.as_ref().is_ok_and(|it| it.certificate.checkpoint.log_size <= log_size)
         };
         while replay.states.next_if(is_skipped).is_some() {}
-        (self.report_progress)(AuditProgress::Entries(log_size.0));
+        (self.report_progress)(AuditProgress::Entries(first_position.0 - 1));
         Ok(())
     }
 }

@@ -132,7 +132,9 @@ impl DetachedRecords {
             .filter(|it| it.commit_index > head_index && it.log_size <= stored_size)
             .filter(|it| log_sizes.contains(&it.log_size))
             .map(|it| ((it.log_size, it.commit_index), None));
-        for first_position in self.last_positions.range(..=max_size + 1).map(|(it, _)| *it) {
+        for (&first_position, &last_position) in self.last_positions.range(..=max_size + 1) {
+            // A running server adds states to the file of a read-only log after its scan.
+            let max_size = max_size.min(last_position);
             if is_first && found.as_ref().is_some_and(|((size, _), _)| *size + 1 < first_position) {
                 break;
             }

@@ -1,6 +1,8 @@
 //! Concurrent access to the synced part of the log.
 
+use super::manifest::{MANIFEST_FILE_NAME, Manifest};
 use super::{Log, convert_io_error};
+use crate::checksum::read_sealed_file;
 use crate::error::LogResult;
 use bytes::Bytes;
 use rampart_core::ledger::control::ActivatedChange;
@@ -28,6 +30,11 @@ impl LogReader {
         self.log.served_tip.read().head.clone()
     }
 
+    /// Returns why a read-only log may end before a commit that was durable.
+    pub fn get_doubt_cause(&self) -> Option<&str> {
+        self.doubt_cause.as_deref()
+    }
+
     /// Returns the position of the last synced entry.
     pub fn get_log_size(&self) -> Position {
         self.log.served_tip.read().get_log_size()
@@ -37,6 +44,14 @@ impl LogReader {
     /// with [`StoreError::Pruned`].
     pub fn get_first_position(&self) -> Position {
         self.log.segments.get_first_position()
+    }
+
+    /// Returns the first position that the server of a read-only log stores now. It may have pruned.
+    pub(crate) fn read_current_first_position(&self) -> Result<Position, StoreError> {
+        let manifest = read_sealed_file::<Manifest>(&*self.log.disk, MANIFEST_FILE_NAME)?;
+        Ok(manifest
+            .map_or(Position(1), |it| it.segment_positions[0])
+            .max(self.get_first_position()))
     }
 
     /// Returns about how much disk space the synced log takes, with its indexes.
@@ -248,7 +263,7 @@ impl LogReader {
     }
 
     /// Scans all segments, and returns the number of bytes outside their intact records.
-    pub(crate) fn count_invalid_bytes(&self) -> Result<u64, StoreError> {
+    pub fn count_invalid_bytes(&self) -> Result<u64, StoreError> {
         let segments = &self.log.segments;
         let count_bytes = |position| segments.open_segment(position)?.count_invalid_bytes();
         let counts = segments.list_first_positions().into_iter().map(count_bytes);

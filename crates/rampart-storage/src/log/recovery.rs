@@ -106,6 +106,11 @@ fn replay_log(
     let flushed_position = log.segments.find_segment(flushed_size + 1)?.0.get_first_position();
     let oldest_position = tip.first_detached_file.unwrap_or(flushed_position);
     let mut first_positions = list_stored_segments(&files);
+    if !options.is_writable {
+        // A listing can miss a file that is created during it, and still have a later one.
+        let last_position = first_positions.last().copied().unwrap_or_default();
+        first_positions.extend(list_stored_segments(&disk.list_files()?).range(..last_position));
+    }
     first_positions.insert(flushed_position);
     for first_position in first_positions.range(oldest_position.min(flushed_position)..) {
         let segment = log.segments.open_segment(*first_position)?;

@@ -193,7 +193,9 @@ impl LogStore {
                 previous.commit_index.get_epoch() == checkpoint.commit_index.get_epoch()
                     && previous.committee_digest == checkpoint.committee_digest
             });
-        let stored_state = Some(state).filter(|_| !is_redundant);
+        // A read-only log must not cover the end of a file to which a server appends.
+        let is_in_head_file = !self.is_writable && checkpoint.commit_index == self.recorded_index;
+        let stored_state = Some(state).filter(|_| !is_redundant && !is_in_head_file);
         self.append_records(&entries[first_index..], &leaf_hashes[first_index..], stored_state)?;
         log.tree.append_leaves(tip.get_log_size().0, leaf_hashes, &extension.interior_levels)?;
         log.ids.insert_entries(entries);

@@ -334,10 +334,14 @@ impl Segment {
         let header = self.codec.encode_file_header();
         let has_header = files.entries.read_at(0, header.len())? == header;
         let mut valid_bytes = if has_header { FILE_HEADER_BYTES } else { 0 };
+        let mut valid_end = valid_bytes;
         self.codec.scan_records(&*files.entries, 0..file_length, |_, location| {
-            valid_bytes += location.get_offsets().end - location.get_offsets().start
+            valid_end = location.get_offsets().end;
+            valid_bytes += valid_end - location.get_offsets().start
         })?;
-        Ok(file_length.saturating_sub(valid_bytes))
+        // The last record of a growing file was only incomplete.
+        let has_grown = files.entries.get_length()? > file_length;
+        Ok(if has_grown { valid_end } else { file_length }.saturating_sub(valid_bytes))
     }
 
     pub fn sync_records(&self) -> io::Result<()> {

@@ -93,6 +93,7 @@ fn valid_log_passes_and_a_flipped_bit_fails() {
         dropped_body_count: 2,
         withheld_body_count: 0,
         first_position: Position(1),
+        older_entry_count: 0,
         discarded_bytes: 0,
         entry_count: federation.get_log_size().0,
         // The second commit has no entries.

@@ -13,6 +13,7 @@ mod execution;
 mod federation;
 mod followers;
 mod halting;
+mod live_audit;
 mod network;
 mod repair;
 mod replay_keys;

@@ -11,7 +11,7 @@ use rampart_types::merkle::verify_inclusion;
 use rampart_types::{Entry, Epoch, Event, EventKind, IdentityKey, Nonce, Position, encode};
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-const JOINER: usize = 3;
+pub const JOINER: usize = 3;
 const EVENTS_PER_COMMIT: u64 = 101;
 
 impl TestFederation {
@@ -26,7 +26,7 @@ impl TestFederation {
     }
 
     /// Commits registrations, votes and `seal` records until `count` segments are sealed.
-    fn seal_segments(&mut self, count: u64) {
+    pub fn seal_segments(&mut self, count: u64) {
         let max_commit_count = self.certificates.len() + 500;
         while self.get_sealed_count() < count {
             assert!(
@@ -140,7 +140,7 @@ fn is_backfill(request: &DataRequest) -> bool {
 
 /// Returns a federation whose joiner has installed a snapshot, and gets nothing before it. Its stripes
 /// of 16 entries fill more than one tile of the tree.
-fn join_federation() -> TestFederation {
+pub fn join_federation() -> TestFederation {
     let mut federation = TestFederation::start_with_stripes(4, 3, 16);
     federation.finish_day();
     federation.seal_segments(20);

@@ -7,6 +7,7 @@ mod filters;
 mod fixtures;
 mod gaps;
 mod index_runs;
+mod live_reads;
 mod log_corruption;
 mod log_crashes;
 mod log_model;

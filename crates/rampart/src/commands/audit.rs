@@ -6,10 +6,13 @@ use anyhow::{Context as _, Result};
 use indicatif::MultiProgress;
 use rampart_core::ledger::AccountRules;
 use rampart_server::Home;
-use rampart_storage::audit::{Audit, AuditProgress};
-use rampart_storage::{FileDisk, open_log_read_only};
+use rampart_storage::audit::{Audit, AuditProgress, AuditStart};
+use rampart_storage::{FileDisk, open_log_read_only, read_live_directory};
 use rampart_types::crypto::{FederationVerifier, verify_genesis_keys};
 use std::{path::PathBuf, sync::Arc};
+
+/// A running server removes its oldest snapshots, so a repeated audit starts at a later one.
+const SKIPPED_SNAPSHOTS_PER_ATTEMPT: usize = 4;
 
 /// The arguments of `rampart audit`.
 #[derive(clap::Args)]
@@ -30,28 +33,31 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
     let copy = copy_old_log(&home, &federation).with_context(context)?;
     let log_directory = copy.as_ref().map_or(&*data_directory, |copy| copy.path());
     let disk = Arc::new(FileDisk::open_read_only(log_directory).with_context(context)?);
-    let log = open_log_read_only(disk, &federation, accounts.clone()).with_context(context)?;
-
-    let parameters = federation.get_parameters();
-    let day_count = log.get_head().map_or(0, |head| head.certificate.checkpoint.day.0);
-    let step_count = parameters.day_iterations.saturating_mul(day_count.into());
-    let bars = MultiProgress::new();
-    let entry_bar = bars.add(create_progress_bar("entries", log.get_log_size().0));
-    let day_bar = bars.add(create_progress_bar("day proof steps", step_count));
-    let audit = Audit {
-        federation: &federation,
-        verifier: &FederationVerifier::new(federation.clone())?,
-        accounts: &accounts,
-        log: &log,
-        report_progress: &|progress| match progress {
-            AuditProgress::Entries(count) => entry_bar.inc(count),
-            AuditProgress::DayIterations(count) => day_bar.inc(count),
-        },
-    };
-    let result = audit.run(Box::new(AccountRules::new(parameters)));
-    drop((entry_bar, day_bar));
-
-    let report = result.context("audit failed")?;
+    let verifier = &FederationVerifier::new(federation.clone())?;
+    let report = read_live_directory(&*disk, |attempt_index| {
+        let log = open_log_read_only(disk.clone(), &federation, accounts.clone())
+            .with_context(context)?;
+        let parameters = federation.get_parameters();
+        let day_count = log.get_head().map_or(0, |head| head.certificate.checkpoint.day.0);
+        let step_count = parameters.day_iterations.saturating_mul(day_count.into());
+        let bars = MultiProgress::new();
+        let label = if attempt_index == 0 { "entries" } else { "entries, again" };
+        let entry_bar = bars.add(create_progress_bar(label, log.get_log_size().0));
+        let day_bar = bars.add(create_progress_bar("day proof steps", step_count));
+        let audit = Audit {
+            federation: &federation,
+            verifier,
+            accounts: &accounts,
+            log: &log,
+            report_progress: &|progress| match progress {
+                AuditProgress::Entries(count) => entry_bar.inc(count),
+                AuditProgress::DayIterations(count) => day_bar.inc(count),
+            },
+        };
+        let start =
+            AuditStart::Snapshot { skipped_count: SKIPPED_SNAPSHOTS_PER_ATTEMPT * attempt_index };
+        audit.run_from(start, Box::new(AccountRules::new(parameters))).context("audit failed")
+    })?;
     let mut text = format!(
         "The log is valid.\n  entries       {}\n  certificates  {}\n  day proofs    {} ({} not \
          stored, recomputed)\n  root          {}",
@@ -65,6 +71,12 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         text += &format!(
             "\n  start         position {}, after a sealed snapshot",
             report.first_position
+        );
+    }
+    if report.older_entry_count > 0 {
+        text += &format!(
+            "\n  older         {} stored entries, whose signatures and inclusion are valid",
+            report.older_entry_count
         );
     }
     if report.dropped_body_count > 0 {
