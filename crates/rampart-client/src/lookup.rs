@@ -55,7 +55,8 @@ impl FederationClient {
             let Labelled { label, body } = server.get_inclusion_proof(position, None).await?;
             let error = ErrorCause::from_invalid_reply("the proof has no certificate");
             let certificate = server.attribute_error(body.certificate.ok_or(error))?;
-            let receipt = Receipt { entry: body.entry, proof: body.proof, certificate };
+            let receipt =
+                Receipt { entry: body.entry, proof: body.proof, certificate, order: None };
             let is_expected = |entry: &Entry| {
                 entry.day == day && matches!(entry.content, EntryContent::DayEnd(_))
             };

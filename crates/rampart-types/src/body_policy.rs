@@ -1,10 +1,15 @@
-//! Decides which entries may lack their bodies (E1, E2).
+//! Decides which entries may lack their bodies (E1, E2, E4).
 //!
 //! A stub has the leaf of its entry, so no proof shows that a body may be absent. Every receiver
 //! of entries asks a [`BodyPolicy`], which derives from certified data alone.
 
-use crate::{ConfigurationChange, Entry, EntryContent, ParameterMap, ParameterValue, Position};
+use crate::{
+    ConfigurationChange, Entry, EntryContent, EntryError, ErasureTarget, FederationId,
+    MAX_PROVEN_ORDER_COUNT, ParameterMap, ParameterValue, Position, TargetIndex,
+};
+use bytes::Bytes;
 use serde::Serialize;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 /// The name of [`crate::Parameters::drop_rejected_bodies`].
 pub const DROP_REJECTED_BODIES_NAME: &str = "drop_rejected_bodies";
@@ -15,8 +20,10 @@ pub const DROP_REJECTED_BODIES_NAME: &str = "drop_rejected_bodies";
 pub enum BodyStatus {
     /// The entry is no stub.
     Present,
-    /// A final stub: by the federation's rules no server keeps the body.
+    /// A final stub of a rejected event: by the federation's rules no server keeps the body.
     Dropped,
+    /// A final stub that an enacted order names.
+    Erased,
     /// A provisional stub: other servers may have the body.
     Withheld,
 }
@@ -27,11 +34,15 @@ pub enum BodyStatus {
 pub struct BodyPolicy {
     /// The first position at which `drop_rejected_bodies` applied.
     first_dropping_position: Option<Position>,
+    /// The targets of enacted orders.
+    pub enacted: TargetIndex,
+    /// The other targets of the approved orders that are neither enacted nor cancelled.
+    pub approved: TargetIndex,
 }
 
 impl BodyPolicy {
-    /// Returns the policy of a configuration with `parameters`. `changes` lead to it from the
-    /// genesis, each with the last position before it.
+    /// Returns the policy of a configuration with `parameters`, without orders. `changes` lead to it
+    /// from the genesis, each with the last position before it.
     pub fn new<'a>(
         parameters: &ParameterMap,
         changes: impl DoubleEndedIterator<Item = (Position, &'a ConfigurationChange)>,
@@ -41,7 +52,8 @@ impl BodyPolicy {
             let change = changes.rev().find(|(_, change)| has_name(&change.parameters));
             change.map_or(Position(0), |(final_position, _)| final_position) + 1
         };
-        Self { first_dropping_position: Self::is_enabled(parameters).then(find_first_position) }
+        let first_dropping_position = Self::is_enabled(parameters).then(find_first_position);
+        Self { first_dropping_position, ..Self::default() }
     }
 
     /// Returns whether `parameters` set `drop_rejected_bodies`.
@@ -52,6 +64,21 @@ impl BodyPolicy {
     /// Returns whether the federation keeps no body for `entry`. This is the only definition of a
     /// final stub.
     pub fn drops_body(&self, entry: &Entry) -> bool {
+        self.drops_body_in_generation(entry, Position(u64::MAX))
+    }
+
+    /// Like [`Self::drops_body`], but without the orders that were enacted after `generation` (H2).
+    pub fn drops_body_in_generation(&self, entry: &Entry, generation: Position) -> bool {
+        self.drops_rejected_body(entry)
+            || self.enacted.find_entry_order(entry).is_some_and(|it| it <= generation)
+    }
+
+    /// Returns the position of the latest enacted order that names one of `positions`, or 0.
+    pub fn find_generation(&self, positions: RangeInclusive<Position>) -> Position {
+        self.enacted.iter_targets(positions).map(|(_, position)| position).max().unwrap_or_default()
+    }
+
+    fn drops_rejected_body(&self, entry: &Entry) -> bool {
         matches!(entry.content, EntryContent::Event { verdict, .. } if verdict.is_rejection())
             && self.first_dropping_position.is_some_and(|first| entry.position >= first)
     }
@@ -60,7 +87,8 @@ impl BodyPolicy {
     pub fn classify_body(&self, entry: &Entry) -> BodyStatus {
         match entry.is_stub() {
             false => BodyStatus::Present,
-            true if self.drops_body(entry) => BodyStatus::Dropped,
+            true if self.drops_rejected_body(entry) => BodyStatus::Dropped,
+            true if self.drops_body(entry) => BodyStatus::Erased,
             true => BodyStatus::Withheld,
         }
     }
@@ -73,6 +101,71 @@ impl BodyPolicy {
     /// Removes the bodies of `entries` that the federation does not keep.
     pub fn drop_bodies(&self, entries: &mut [Entry]) {
         entries.iter_mut().filter(|entry| self.drops_body(entry)).for_each(Entry::remove_body);
+    }
+
+    /// Returns the position of the enacted order, or else of the approved one, that applies to `entry`.
+    pub fn find_order(&self, entry: &Entry) -> Option<Position> {
+        self.enacted.find_entry_order(entry).or_else(|| self.approved.find_entry_order(entry))
+    }
+
+    /// Removes the bodies of `entries` that no client, mirror or export may get (E4).
+    pub fn withhold_bodies(&self, entries: &mut [Entry]) {
+        entries.iter_mut().filter(|it| self.find_order(it).is_some()).for_each(Entry::remove_body);
+    }
+
+    /// Like [`Self::withhold_bodies`], for the entries of `positions` in their encoding.
+    pub fn withhold_encoded_bodies(
+        &self,
+        federation_id: &FederationId,
+        positions: RangeInclusive<Position>,
+        bytes: Bytes,
+    ) -> Result<Bytes, EntryError> {
+        if self.iter_ordered_targets(positions.clone()).next().is_none() {
+            return Ok(bytes);
+        }
+        let mut buffer = Vec::with_capacity(bytes.len());
+        let mut entries = Entry::decode_all_with_stubs(federation_id, *positions.start(), bytes)?;
+        self.withhold_bodies(&mut entries);
+        entries.iter().for_each(|entry| entry.encode_into(&mut buffer));
+        Ok(buffer.into())
+    }
+
+    /// Returns the ascending targets of approved and enacted orders among `positions`.
+    pub fn list_withheld_targets(&self, positions: RangeInclusive<Position>) -> Vec<ErasureTarget> {
+        let mut targets: Vec<_> = self.iter_ordered_targets(positions).map(|it| it.0).collect();
+        targets.sort_unstable();
+        targets
+    }
+
+    /// Returns the positions of the orders that name the longest prefix of `positions` that one reply
+    /// can prove, and the last position of that prefix.
+    pub fn select_orders(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> (BTreeSet<Position>, Position) {
+        let (mut order_positions, first) = (BTreeSet::new(), *positions.start());
+        let mut enacted = self.enacted.iter_targets(positions.clone()).peekable();
+        let mut approved = self.approved.iter_targets(positions.clone()).peekable();
+        while let Some((target, order_position)) = (approved
+            .next_if(|it| enacted.peek().is_none_or(|other| it < other)))
+        .or_else(|| enacted.next())
+        {
+            if order_positions.len() == MAX_PROVEN_ORDER_COUNT
+                && !order_positions.contains(&order_position)
+            {
+                // Orders with wrong IDs can name one position more often than that.
+                return (order_positions, first.max(target.position - 1));
+            }
+            order_positions.insert(order_position);
+        }
+        (order_positions, *positions.end())
+    }
+
+    fn iter_ordered_targets(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> impl Iterator<Item = (ErasureTarget, Position)> {
+        self.enacted.iter_targets(positions.clone()).chain(self.approved.iter_targets(positions))
     }
 }
 

@@ -2,7 +2,8 @@
 
 use crate::crypto::ceremony::{Descriptor, Signed};
 use crate::{
-    AccountKey, ConfigurationNumber, Digest, EventId, MemberId, ParameterValue, Seal, ServerSet,
+    AccountKey, ConfigurationNumber, Digest, ErasureTarget, EventId, MemberId, ParameterValue,
+    Seal, ServerSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,10 @@ pub enum Record {
     PolicyVote {
         proposal_id: EventId,
     },
+    /// A key of the erasure policy asks for the erasure of these bodies (E4).
+    Order(Vec<ErasureTarget>),
+    /// A member repeats the targets of an approved order whose grace period has ended (E4).
+    Enact(Vec<ErasureTarget>),
 }
 
 /// One part of a proposal.
@@ -114,6 +119,7 @@ impl Record {
             Self::Announce(Announcement { address: Some(address), .. }) => {
                 is_valid_address(address)
             }
+            Self::Order(targets) | Self::Enact(targets) => ErasureTarget::is_valid_list(targets),
             _ => true,
         })
     }

@@ -311,14 +311,14 @@ fn list_proof_jobs(
 }
 
 fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
-    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
+    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot), order: None };
     snapshot.build_json(ReceiptReply { receipt })
 }
 
 /// Returns an error reply that also has the receipt of the stub `entry` (E6).
 fn build_withheld_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
     let (code, id) = (ErrorCode::BodyWithheld, entry.id);
-    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot) };
+    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot), order: None };
     let body = serde_json::json!({ "code": code, "message": code.get_description(), "id": id, "receipt": receipt });
     reply::build_json(snapshot.get_label(), StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS, body)
 }

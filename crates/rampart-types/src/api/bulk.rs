@@ -214,6 +214,7 @@ impl IncludedGroup {
             hashes
         });
         Receipt {
+            order: None,
             entry: entry.into(),
             proof: extract_audit_path(hashes, leaf_count, entry.position.0 - 1),
             certificate: self.group.certificate.clone(),

@@ -1,11 +1,14 @@
 //! Receipts and their offline verification (L6).
 
-use super::{EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, PageTree, SavedGroup};
+use super::orders::KnownOrders;
+use super::{
+    EntryKind, EntryPage, FieldError, IncludedGroup, JsonEntry, OrderProof, PageTree, SavedGroup,
+};
 use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, QuorumVerifier, Verifier};
 use crate::{
     BodyPolicy, CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain,
-    Day, Digest, Entry, EntryContent, Event, Federation, Position, Transition, Verdict, encode,
-    merkle,
+    Day, Digest, Entry, EntryContent, ErasureOrder, ErasurePolicy, ErasureTarget, Event,
+    Federation, OrderStage, Position, Transition, Verdict, encode, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -22,6 +25,9 @@ pub struct Receipt {
     /// The RFC 6962 audit path of the entry in the certified log, from the leaf to the root.
     pub proof: Vec<Digest>,
     pub certificate: CommitCertificate,
+    /// The order for which the entry is a stub, under the same certificate (E2).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<Box<OrderProof>>,
 }
 
 impl Receipt {
@@ -103,6 +109,8 @@ pub enum ReceiptError {
          federation drops its body"
     )]
     Withheld(Position),
+    #[error("the entry at position {0} is no approved or enacted order that names the stub")]
+    Order(Position),
 }
 
 impl ReceiptError {
@@ -128,6 +136,7 @@ impl ReceiptError {
             Self::DayCertificate(_) => "day_certificate",
             Self::Inclusion => "inclusion",
             Self::Withheld(_) => "withheld",
+            Self::Order(_) => "order",
             Self::CommitteeDigest { .. } => "committee_digest",
             Self::Certificate(error) => error.get_reason(),
         }
@@ -153,6 +162,7 @@ pub struct ReceiptVerifier {
     chain: RwLock<ConfigurationChain>,
     /// Changes only while `chain` is locked, so it holds no result of a shorter chain.
     verified_certificates: Mutex<HashSet<Digest>>,
+    orders: Mutex<KnownOrders>,
 }
 
 impl ReceiptVerifier {
@@ -169,7 +179,8 @@ impl ReceiptVerifier {
         quorum_verifier: Arc<dyn QuorumVerifier>,
     ) -> Self {
         let chain = ConfigurationChain::new(federation.configuration.clone(), quorum_verifier);
-        Self { federation, verifier, chain: chain.into(), verified_certificates: Mutex::default() }
+        let (verified_certificates, orders) = Default::default();
+        Self { federation, verifier, chain: chain.into(), verified_certificates, orders }
     }
 
     /// Verifies `transitions` in order and adds the new ones. Those before an error stay.
@@ -194,23 +205,71 @@ impl ReceiptVerifier {
         &self.federation
     }
 
-    /// Returns the policy that tells a dropped body from a withheld one.
+    /// Returns the policy that tells a final stub from a withheld body, by the verified chain and orders.
     pub fn get_body_policy(&self) -> BodyPolicy {
-        self.get_chain().get_body_policy()
+        let mut policy = self.get_chain().get_body_policy();
+        policy.enacted = self.lock_orders().enacted.clone();
+        policy
+    }
+
+    /// Returns whether a verified order names `entry`, and is within its grace period on the newest
+    /// certified day. Honest servers then withhold that body (E2).
+    pub fn is_withholding_approved(&self, entry: &Entry) -> bool {
+        self.lock_orders().is_approved(entry)
+    }
+
+    /// Checks that `certificate` covers an approved or enacted order, and remembers that order.
+    pub fn verify_order(
+        &self,
+        OrderProof { entry, proof }: &OrderProof,
+        certificate: &CommitCertificate,
+    ) -> Result<ErasureOrder, ReceiptError> {
+        let entry = self.verify_entry(entry, proof, certificate)?;
+        let order = ErasureOrder::from_entry(&entry).ok_or(ReceiptError::Order(entry.position))?;
+        // A change of the policy cancels all open orders, so only the latest one matters.
+        let policy =
+            ErasurePolicy::from_parameters(&self.get_chain().get_latest_configuration().parameters);
+        let grace_days = policy.map_or(0, |policy| policy.grace_days);
+        self.lock_orders().add_order((&entry, &order), &certificate.checkpoint, grace_days);
+        Ok(order)
     }
 
     /// Checks every field of `receipt` and returns its entry, which is complete or a final stub.
     pub fn verify_receipt(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
-        let entry = self.verify_receipt_with_stubs(receipt)?;
-        self.check_bodies(std::slice::from_ref(&entry)).map(|()| entry)
+        match self.verify_entry_and_order(receipt)? {
+            (entry, Some(OrderStage::Enacted)) => Ok(entry),
+            (entry, _) => self.check_bodies(std::slice::from_ref(&entry)).map(|()| entry),
+        }
     }
 
     /// Like [`Self::verify_receipt`], but the entry's body may be withheld.
     pub fn verify_receipt_with_stubs(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
-        let checkpoint = &receipt.certificate.checkpoint;
+        self.verify_entry_and_order(receipt).map(|(entry, _)| entry)
+    }
+
+    fn verify_entry_and_order(
+        &self,
+        receipt: &Receipt,
+    ) -> Result<(Entry, Option<OrderStage>), ReceiptError> {
+        let entry = self.verify_entry(&receipt.entry, &receipt.proof, &receipt.certificate)?;
+        let Some(proof) = &receipt.order else { return Ok((entry, None)) };
+        let order = self.verify_order(proof, &receipt.certificate)?;
+        match ErasureTarget::from_entry(&entry).is_some_and(|it| order.targets.contains(&it)) {
+            true => Ok((entry, Some(order.stage))),
+            false => Err(ReceiptError::Order(proof.entry.position)),
+        }
+    }
+
+    fn verify_entry(
+        &self,
+        entry: &JsonEntry,
+        proof: &[Digest],
+        certificate: &CommitCertificate,
+    ) -> Result<Entry, ReceiptError> {
+        let checkpoint = &certificate.checkpoint;
         // First, so that another federation's receipt is reported as such and not as a wrong ID.
         self.get_chain().check_committee(checkpoint)?;
-        let entry = receipt.entry.to_entry_or_stub(&self.federation.id)?;
+        let entry = entry.to_entry_or_stub(&self.federation.id)?;
         match &entry.content {
             EntryContent::Event { event, .. } => self.verify_event(event)?,
             EntryContent::DayEnd(day_end) => {
@@ -225,10 +284,10 @@ impl ReceiptVerifier {
             entry.position.0 - 1,
             checkpoint.log_size.0,
             &checkpoint.log_root,
-            &receipt.proof,
+            proof,
         )
         .map_err(|_| ReceiptError::Inclusion)?;
-        self.verify_certificate(&receipt.certificate)?;
+        self.verify_certificate(certificate)?;
         Ok(entry)
     }
 
@@ -281,6 +340,7 @@ impl ReceiptVerifier {
         }
         let chain = self.get_chain();
         chain.verify_certificate(certificate)?;
+        self.lock_orders().observe_checkpoint(&certificate.checkpoint);
         let mut cache = self.lock_cache();
         if cache.len() == MAX_CACHED_CERTIFICATE_COUNT {
             cache.clear();
@@ -293,6 +353,10 @@ impl ReceiptVerifier {
     pub fn verify_event(&self, event: &Event) -> Result<(), ReceiptError> {
         let is_valid = self.verifier.find_invalid_events(&[event]).is_empty();
         is_valid.then_some(()).ok_or(ReceiptError::EventSignature)
+    }
+
+    fn lock_orders(&self) -> MutexGuard<'_, KnownOrders> {
+        self.orders.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_cache(&self) -> MutexGuard<'_, HashSet<Digest>> {

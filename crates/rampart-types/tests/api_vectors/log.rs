@@ -178,6 +178,7 @@ impl TestLog {
     pub fn build_receipt(&self, position: u64) -> Receipt {
         let entry = &self.entries[position as usize - 1];
         Receipt {
+            order: None,
             entry: entry.into(),
             proof: self.prove_inclusion(entry.position),
             certificate: self.certify(),

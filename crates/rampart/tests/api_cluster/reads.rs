@@ -69,8 +69,12 @@ async fn pages_and_proofs_describe_the_certified_log() {
         .unwrap();
     assert_eq!(reply.certificate, None);
     let reply = server.get_inclusion_proof(Position(9), None).await.unwrap().body;
-    let receipt =
-        Receipt { entry: reply.entry, proof: reply.proof, certificate: reply.certificate.unwrap() };
+    let receipt = Receipt {
+        entry: reply.entry,
+        proof: reply.proof,
+        certificate: reply.certificate.unwrap(),
+        order: None,
+    };
     assert_eq!(verifier.verify_receipt(&receipt).unwrap(), entries[8]);
 }
 

@@ -73,6 +73,7 @@ impl ControlState {
         for progress in state.iter_progress().filter(|it| it.stage == Stage::Pending) {
             progress.stage = Stage::Activated(change.number);
         }
+        state.cancel_orders(&change);
         let members = &state.members;
         state.handover.record_change(&previous, members, &state.announcements, now);
         state.proposals.retain(|member_id, _| members.find_by_id(member_id).is_some());

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::is_strong_key;
 use rampart_types::{
     AccountKey, Action, Announcement, Configuration, ControlDigests, ControlSummary, Digest, Entry,
-    EntryContent, Event, EventId, EventKind, Genesis, IdentityKey, MemberId, Record, RequestAction,
-    Seal, ServerSet, Verdict, encode,
+    EntryContent, ErasurePolicy, Event, EventId, EventKind, Genesis, IdentityKey, MemberId, Record,
+    RequestAction, Seal, ServerSet, Verdict, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -24,6 +24,7 @@ use std::sync::{Arc, OnceLock};
 /// The methods that apply entries copy a shared state before they change it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ControlState {
+    pub(super) orders: Arc<super::OrderState>,
     is_dormant: bool,
     pub(super) members: Arc<MemberTable>,
     /// The identity keys in the descriptors of passed proposals and requests.
@@ -48,6 +49,7 @@ impl ControlState {
     pub fn new(genesis: &Genesis) -> Arc<Self> {
         let configuration = Configuration::from_genesis(genesis).expect("the genesis is valid");
         Arc::new(Self {
+            orders: Arc::default(),
             is_dormant: genesis.version == 1,
             members: Arc::new(MemberTable::new(configuration)),
             candidate_keys: BTreeSet::new(),
@@ -100,6 +102,7 @@ impl ControlState {
         self.members.find_by_key(&key).is_some()
             || self.members.has_operator_key(account)
             || self.candidate_keys.contains(&key)
+            || ErasurePolicy::get_keys(&self.get_configuration().parameters).contains(account)
     }
 
     /// Returns what a checkpoint after this state certifies.
@@ -118,6 +121,7 @@ impl ControlState {
     /// member can change the state in every commit.
     fn compute_digest(&self) -> Digest {
         let Self {
+            orders,
             is_dormant,
             members,
             candidate_keys,
@@ -149,7 +153,7 @@ impl ControlState {
                 last_request_change_day,
             ),
             activated_changes.iter().map(|it| it.final_time).collect::<Vec<_>>(),
-            seals,
+            (seals, orders.get_digest()),
         )))
     }
 
@@ -217,6 +221,8 @@ impl ControlState {
                     state.apply_vote(&key, proposal_id, true, now)
                 }
             }
+            Some(Record::Order(targets)) => return state.apply_order(&account, targets, now),
+            Some(Record::Enact(targets)) => return state.apply_enactment(&key, &targets, now),
             None => {}
         }
         Verdict::Accepted

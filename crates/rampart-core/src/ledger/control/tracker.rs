@@ -197,10 +197,13 @@ impl ControlTracker {
 }
 
 impl ControlState {
-    /// Returns the bodies that the federation drops, up to this state's position and after it.
+    /// Returns the bodies that the federation drops or withholds, as far as this state shows.
     pub fn get_body_policy(&self) -> BodyPolicy {
         let changes = self.activated_changes.iter().map(|it| (it.final_time.position, &it.change));
-        BodyPolicy::new(&self.get_configuration().parameters, changes)
+        let mut policy = BodyPolicy::new(&self.get_configuration().parameters, changes);
+        policy.enacted = self.orders.enacted_targets.clone();
+        policy.approved = self.orders.approved_targets.clone();
+        policy
     }
 }
 
