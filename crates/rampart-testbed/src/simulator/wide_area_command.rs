@@ -110,6 +110,15 @@ pub struct WideAreaArguments {
     /// The speed of an honest server's CPU, in percent of one core of the reference machine.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     cpu_percent: u32,
+    /// The number of honest servers with `--slow-server-cpu-percent` and `--slow-server-delay-ms`.
+    #[arg(long, default_value_t = 0)]
+    slow_server_count: usize,
+    /// Replaces `--cpu-percent` for those servers.
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
+    slow_server_cpu_percent: u32,
+    /// Delays every message from and to those servers.
+    #[arg(long, default_value_t = 0)]
+    slow_server_delay_ms: u64,
     /// Offers the liars fresh valid events at this multiple of the rate, which they propose and
     /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
     #[arg(long, default_value_t = 0, requires = "behaviour")]
@@ -290,6 +299,7 @@ impl WideAreaArguments {
             });
         }
         scenario.faults.extend(self.build_vertex_faults());
+        self.add_slow_servers(&mut scenario);
         let compute_link_rate = |server| match scenario.liars.contains_key(&server) {
             true => uplink_bytes_per_second * u64::from(self.byzantine_link_factor),
             false => uplink_bytes_per_second,
@@ -321,6 +331,29 @@ impl WideAreaArguments {
         for server in faulty_servers {
             scenario.liars.insert(server, self.behaviour.clone());
             scenario.hardware[server.as_usize()].cpu_cost_factor = 0.0;
+        }
+    }
+
+    fn add_slow_servers(&self, scenario: &mut Scenario) {
+        let honest = scenario.get_honest_set() - scenario.stopped_servers;
+        let slow_servers: ServerSet =
+            honest.iter().skip(honest.len().saturating_sub(self.slow_server_count)).collect();
+        for server in slow_servers.iter() {
+            let hardware = &mut scenario.hardware[server.as_usize()];
+            hardware.cpu_cost_factor = 100.0 / f64::from(self.slow_server_cpu_percent);
+            hardware.verification_byte_duration =
+                Duration::from_nanos(self.verification_byte_ns).mul_f64(hardware.cpu_cost_factor);
+        }
+        if self.slow_server_delay_ms > 0 {
+            let effect = LinkEffect::Delay(Duration::from_millis(self.slow_server_delay_ms));
+            let (senders, recipients) = (slow_servers, self.servers.to_set());
+            for (senders, recipients) in [(senders, recipients), (recipients - senders, senders)] {
+                scenario.faults.push(Fault {
+                    start: Duration::ZERO,
+                    duration: Duration::from_secs(24 * 3600),
+                    kind: FaultKind::Link { senders, recipients, effect, class: MessageClass::All },
+                });
+            }
         }
     }
 
