@@ -131,7 +131,7 @@ pub enum ConsensusMessage {
     Blocked,
     /// Asks for votes on `ids`. A recipient above the sender's `floor` replies with its certificate.
     AttestationRequest { floor: Round, ids: Vec<VertexId> },
-    /// The sender's floor, and its votes on requested vertices or on those of the latest rounds.
+    /// The sender's floor, and its votes on requested vertices.
     Attestations { floor: Round, votes: Vec<Attestation> },
     /// Asks for the vertex `id`, and for the digests of its parents above `floor`.
     AncestryRequest { floor: Round, id: VertexId },
@@ -155,6 +155,8 @@ pub enum ConsensusMessage {
     Recall { is_active: bool },
     /// The sender needs rounds, so the recipient suspends its idle interval (Z1).
     ActivityRequest,
+    /// The sender's votes on one of the latest rounds, while servers are blocked (V9).
+    RoundVotes(Box<super::RoundVotes>),
 }
 
 /// A server's vote on a vertex that it has accepted (V9).
@@ -246,7 +248,7 @@ impl VersionCheck {
 }
 
 /// Returns a universal hash from digests to 32 bits: multiply-shift over all their words.
-fn create_hasher(salt: u64) -> impl Fn(&[u8; 32]) -> u32 {
+pub(super) fn create_hasher(salt: u64) -> impl Fn(&[u8; 32]) -> u32 {
     let mut random = ChaCha8Rng::seed_from_u64(salt);
     let keys: [u64; 8] = std::array::from_fn(|_| random.next_u64());
     move |digest| {

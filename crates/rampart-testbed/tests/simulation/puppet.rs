@@ -1,7 +1,7 @@
 //! Liars whose every vertex a script chooses.
 
 use crate::support::TestResult;
-use rampart_core::protocol::{Attestation, ConsensusMessage, Message};
+use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::build_envelope;
 use rampart_testbed::simulator::{ROUND_INTERVAL, Simulation};
 use rampart_types::{
@@ -135,9 +135,10 @@ impl ScriptedLiars {
                 let group = parents.iter().copied().filter(|parent| parent.round == round);
                 vec![request.build_reply(&request.find_differences(group))]
             }
-            Message::Consensus(ConsensusMessage::Attestations { floor, votes }) => {
-                let votes = votes.iter().map(|vote| Attestation { is_ready: true, ..*vote });
-                vec![ConsensusMessage::Attestations { floor: *floor, votes: votes.collect() }]
+            Message::Consensus(ConsensusMessage::RoundVotes(votes)) => {
+                let mut votes = votes.clone();
+                votes.ready_authors = votes.authors;
+                vec![ConsensusMessage::RoundVotes(votes)]
             }
             _ => Vec::new(),
         }

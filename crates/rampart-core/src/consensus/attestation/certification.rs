@@ -4,10 +4,18 @@
 use super::{is_long_stall, is_quorum_late};
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
+use crate::consensus::dag::{Closure, ServerMatrix};
 use crate::link::Backoff;
-use crate::protocol::{Attestation, ConsensusMessage};
-use rampart_types::{Round, ServerIndex, ServerSet, VertexId};
-use std::collections::BTreeMap;
+use crate::protocol::{AttestationStage, ConsensusMessage, RoundVotes, TrafficClass};
+use rampart_types::{Round, ServerIndex, ServerSet, encode};
+use rand::Rng;
+use std::{collections::BTreeMap, time::Duration};
+
+/// The share of the uplink for broadcasts of votes, whose size grows with the square of the committee.
+const VOTE_SHARE_OF_UPLINK: f64 = 0.2;
+
+/// The accepted and the ready authors of each round on which a server votes.
+type OwnVotes = Vec<(Round, [ServerSet; 2])>;
 
 /// The blocked servers, and this server's latest broadcasts.
 #[derive(Default)]
@@ -18,8 +26,12 @@ pub struct Certification {
     awaited_since: Option<Timestamp>,
     /// When this server next repeats that it is blocked.
     report_at: Timestamp,
-    sent_votes: Vec<Attestation>,
-    sent_at: Timestamp,
+    /// For each candidate round and [`AttestationStage`], a row for each voter and a column for each
+    /// first version.
+    votes: BTreeMap<Round, [ServerMatrix; 2]>,
+    sent_votes: OwnVotes,
+    /// The earliest time of the next broadcast of votes.
+    sendable_at: Timestamp,
     /// When `sent_votes` are repeated.
     repeat_at: Timestamp,
     backoff: Backoff,
@@ -73,22 +85,65 @@ impl Certification {
             && (blocked | proposers).len() >= committee.get_quorum()
     }
 
-    /// Broadcasts this server's `votes` on the candidates if they have changed, and repeats them
-    /// with a back-off from the stall timeout on.
-    pub fn send_votes(&mut self, view: &View, effects: &mut Effects, votes: Vec<Attestation>) {
+    /// Counts those `votes` of `sender` that are for this server's first versions.
+    pub fn receive_votes(&mut self, view: &View, sender: ServerIndex, votes: &RoundVotes) {
+        if get_candidate_rounds(view).contains(&votes.round)
+            && let Some(vertices) = view.dag.get_round(votes.round)
+        {
+            let authors = votes.find_matches(|author| vertices.get_first_digest(author));
+            self.add_votes(view, sender, votes.round, [authors, authors & votes.ready_authors]);
+        }
+    }
+
+    /// Counts this server's votes, and broadcasts them if they have changed. Repeats them with a
+    /// back-off from the stall timeout on. Peers rely on `ready`, so it must be durable.
+    pub fn send_votes(&mut self, view: &View, effects: &mut Effects, ready: &Closure) {
+        if effects.has_unfinished_write() {
+            return;
+        }
+        let add_ready = |(round, authors)| (round, [authors, authors & ready.get_authors(round)]);
+        let votes: OwnVotes = iter_candidates(view).map(add_ready).collect();
+        for (round, authors) in &votes {
+            self.add_votes(view, view.context.own_index, *round, *authors);
+        }
         let has_changed = votes != self.sent_votes;
-        let due_at = match has_changed {
-            true => self.sent_at + view.timing.get_base_interval(),
-            false => self.repeat_at,
+        if view.now < self.sendable_at || !has_changed && view.now < self.repeat_at {
+            return;
+        }
+        if has_changed {
+            self.backoff = Backoff::default();
+        }
+        let build_message = |&(round, authors): &(Round, [ServerSet; 2])| {
+            let digests = view.dag.get_referenced_round(round).collect_digests(&authors[0], &[]);
+            let salt = effects.random.next_u64();
+            let votes = RoundVotes::new(view.dag.get_floor(), round, authors, &digests, salt);
+            ConsensusMessage::RoundVotes(votes.into())
         };
-        if view.now >= due_at && !effects.has_unfinished_write() {
-            if has_changed {
-                self.backoff = Backoff::default();
-            }
-            self.repeat_at = view.now + self.backoff.take_delay(view.timing.get_stall_timeout());
-            (self.sent_votes, self.sent_at) = (votes.clone(), view.now);
-            let message = ConsensusMessage::Attestations { floor: view.dag.get_floor(), votes };
-            effects.multicast(view.peers.get_reachable(), vec![message]);
+        let messages: Vec<_> = votes.iter().map(build_message).collect();
+        let recipients = view.peers.get_reachable() - view.followers;
+        let byte_count = encode(&messages).len() * recipients.len();
+        let rate = view.timing.get_config().upload_bytes_per_second.max(1) as f64;
+        let duration = Duration::from_secs_f64(byte_count as f64 / rate / VOTE_SHARE_OF_UPLINK);
+        self.sendable_at = view.now + duration.max(view.timing.get_base_interval());
+        self.repeat_at = view.now + self.backoff.take_delay(view.timing.get_stall_timeout());
+        self.sent_votes = votes;
+        effects.multicast_in_class(recipients, TrafficClass::Repair, messages);
+    }
+
+    /// Returns each candidate round with the authors whose first version has the votes for `stage`.
+    pub fn list_quorums(&self, view: &View, stage: AttestationStage) -> Vec<(Round, ServerSet)> {
+        let quorum = view.get_committee().get_quorum();
+        let find_authors = |(round, authors): (Round, ServerSet)| {
+            let votes = &self.votes.get(&round)?[stage as usize];
+            Some((round, authors.iter().filter(|it| votes.count_column(*it) >= quorum).collect()))
+        };
+        iter_candidates(view).filter_map(find_authors).collect()
+    }
+
+    fn add_votes(&mut self, view: &View, voter: ServerIndex, round: Round, sets: [ServerSet; 2]) {
+        self.votes.retain(|round, _| *round >= view.dag.get_quorum_round());
+        for (matrix, authors) in self.votes.entry(round).or_default().iter_mut().zip(&sets) {
+            matrix.insert(view.get_committee().get_size(), voter, authors);
         }
     }
 }
@@ -98,19 +153,11 @@ fn get_candidate_rounds(view: &View) -> [Round; 2] {
     [view.dag.get_quorum_round(), view.dag.get_quorum_round() + 1]
 }
 
-/// Returns whether `id` is a first version of a candidate round.
-pub fn is_candidate(view: &View, id: &VertexId) -> bool {
-    get_candidate_rounds(view).contains(&id.round)
-        && view.dag.get_first_version(id.round, id.author).is_some_and(|it| it.get_id() == *id)
-}
-
-/// Returns the vertices on which this server votes. Those of excluded authors count only in a long stall.
-pub fn list_candidates(view: &View) -> Vec<VertexId> {
+/// Iterates over the slots on which this server votes. Those of excluded authors count only in a long stall.
+fn iter_candidates(view: &View) -> impl Iterator<Item = (Round, ServerSet)> {
     let excluded = if is_long_stall(view) { ServerSet::EMPTY } else { view.get_excluded() };
-    let list_round = |round| {
-        let authors = (view.dag.get_authors(round) - excluded).iter();
-        authors.filter_map(move |it| Some(view.dag.get_first_version(round, it)?.get_id()))
-    };
-    let rounds = get_candidate_rounds(view).into_iter();
-    rounds.filter(|round| *round > view.dag.get_floor()).flat_map(list_round).collect()
+    let rounds = get_candidate_rounds(view).into_iter().filter(|it| *it > view.dag.get_floor());
+    rounds
+        .map(move |round| (round, view.dag.get_authors(round) - excluded))
+        .filter(|(_, authors)| !authors.is_empty())
 }

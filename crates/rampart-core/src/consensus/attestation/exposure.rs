@@ -1,11 +1,11 @@
 //! Limits the vertices in this server's history that no other honest server need sponsor (V9).
 //!
 //! Any vertex may be a twin at a peer. One that enters the own history before it is *guaranteed* is
-//! *exposed*: this server sponsors it until a quorum has an edge to it, or the floor passes it.
+//! *exposed*: this server sponsors it until enough authors have an edge to it, or the floor passes it.
 
 use crate::consensus::common::View;
 use crate::consensus::dag::{Closure, NodeKey, NodeSet, ServerMatrix};
-use rampart_types::{EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId};
+use rampart_types::{Committee, EdgeGroup, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use std::collections::BTreeMap;
 
 /// The memory of an accepted twin and of the votes on it, without its edge groups.
@@ -33,6 +33,13 @@ pub fn compute_max_weight(view: &View) -> usize {
 pub fn is_heavy(view: &View, vertex: &Vertex) -> bool {
     let max_faulty = view.get_committee().get_max_faulty();
     2 * max_faulty * compute_weight(view, vertex) > compute_max_weight(view)
+}
+
+/// Returns the number of edges that admit a twin without a sponsor: the lowest that admits only three
+/// versions of a slot. With `f + 1`, sponsorship would end only on the edges of a quorum, so `f` liars
+/// and one slow server would fill every server's limit within ten rounds.
+pub fn compute_min_referrer_count(committee: Committee) -> usize {
+    committee.get_size() / 4 + 1
 }
 
 fn compute_bytes(group_count: usize, twin_parent_count: usize) -> usize {
@@ -143,16 +150,17 @@ impl Exposure {
     }
 
     /// Guarantees what `f + 1` authors have an edge to, because one of them is honest. Stops
-    /// sponsoring what a quorum has an edge to, because `f + 1` honest servers vote for it.
+    /// sponsoring what has [`compute_min_referrer_count`] honest referrers, which vote for it.
     fn apply_edge_counts(&mut self, view: &View) {
         let committee = view.get_committee();
+        let confirming_count = committee.get_max_faulty() + compute_min_referrer_count(committee);
         for (round, state) in self.rounds.iter_mut().rev() {
             let select = |authors: ServerSet, min_count: usize| -> ServerSet {
                 authors.iter().filter(|it| state.referrers.count_column(*it) >= min_count).collect()
             };
             let authors = view.dag.get_authors(*round) - self.guaranteed.get_authors(*round);
             let shared = select(authors, committee.get_weak_quorum());
-            let confirmed = select(state.exposed.first_versions, committee.get_quorum());
+            let confirmed = select(state.exposed.first_versions, confirming_count);
             state.exposed.first_versions -= confirmed;
             if !shared.is_empty() {
                 self.guaranteed.add_vertices(&view.dag, *round, shared);

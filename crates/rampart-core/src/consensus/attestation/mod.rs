@@ -19,15 +19,15 @@ use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::Closure;
 use crate::link::MAX_REQUEST_BYTES;
 use crate::protocol::{
-    Attestation, AttestationRecord, AttestationStage, ConsensusMessage, TrafficClass, TwinCharge,
-    WalRecord,
+    Attestation, AttestationRecord, AttestationStage, ConsensusMessage, RoundVotes, TrafficClass,
+    TwinCharge, WalRecord,
 };
-use certification::{Certification, is_candidate, list_candidates};
+use certification::Certification;
 use exposure::Exposure;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
-use votes::{VoteTable, Votes};
+use votes::VoteTable;
 use walk::{Walk, is_missing, verify_parent_digests};
 
 /// The IDs that fit one request. Each is shorter on the wire, which leaves room for the other fields.
@@ -170,16 +170,13 @@ impl Attestations {
             .iter()
             .flat_map(|peer| self.advance_walk(view, effects, peer, pipeline_starts.get(&peer)))
             .collect();
-        let is_active = self.certification.is_active(view);
-        if twins.is_empty() && !is_active {
-            return;
+        if self.certification.is_active(view) {
+            self.certify_candidates(view, effects);
         }
-        let candidates = list_candidates(view);
-        self.votes.set_subjects(twins.iter().chain(&candidates).copied().collect());
-        if is_active {
-            self.certify_candidates(view, effects, &candidates);
+        if !twins.is_empty() {
+            self.votes.set_subjects(&twins);
+            self.request_votes(view, effects, &twins);
         }
-        self.request_votes(view, effects, &twins);
     }
 
     /// Notes that a peer needs the latest vertices certified.
@@ -199,12 +196,14 @@ impl Attestations {
     ) {
         self.request_times.insert(sender, view.now + view.timing.get_base_interval() / 2);
         if floor <= view.dag.get_floor() {
-            for vote in votes {
-                if is_candidate(view, &vote.id) {
-                    self.votes.add_subject(vote.id);
-                }
-                self.votes.add_vote(view, effects, sender, vote);
-            }
+            votes.iter().for_each(|vote| self.votes.add_vote(view, effects, sender, vote));
+        }
+    }
+
+    /// Like [`Self::receive_votes`], for a broadcast.
+    pub fn receive_round_votes(&mut self, view: &View, sender: ServerIndex, votes: &RoundVotes) {
+        if votes.floor <= view.dag.get_floor() {
+            self.certification.receive_votes(view, sender, votes);
         }
     }
 
@@ -288,26 +287,13 @@ impl Attestations {
         twins
     }
 
-    /// Becomes ready for the `candidates` that a quorum holds, and certifies those for which a
+    /// Becomes ready for the latest vertices that a quorum holds, and certifies those for which a
     /// quorum is ready.
-    fn certify_candidates(&mut self, view: &View, effects: &mut Effects, candidates: &[VertexId]) {
-        let votes: Vec<_> =
-            candidates.iter().filter_map(|id| self.attest_vertex(view, effects, id)).collect();
-        votes
-            .iter()
-            .for_each(|vote| self.votes.add_vote(view, effects, view.context.own_index, vote));
-        self.certification.send_votes(view, effects, votes);
+    fn certify_candidates(&mut self, view: &View, effects: &mut Effects) {
+        self.certification.send_votes(view, effects, &self.ready);
         for stage in [AttestationStage::Ready, AttestationStage::Certified] {
-            let has_quorum = |votes: &Votes| {
-                let is_ready = stage == AttestationStage::Ready;
-                let voters = if is_ready { votes.holders } else { votes.ready };
-                voters.len() >= view.get_committee().get_quorum()
-            };
-            for ids in candidates.chunk_by(|first, second| first.round == second.round) {
-                let round = ids[0].round;
-                let ids = ids.iter().filter(|id| self.votes.get_votes(id).is_some_and(has_quorum));
-                let authors = ids.map(|id| id.author).collect::<ServerSet>()
-                    - self.get_closure(stage).get_authors(round);
+            for (round, authors) in self.certification.list_quorums(view, stage) {
+                let authors = authors - self.get_closure(stage).get_authors(round);
                 if !authors.is_empty() {
                     let record =
                         AttestationRecord { stage, round, authors, own_round: self.own_round };

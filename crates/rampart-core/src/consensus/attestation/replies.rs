@@ -44,12 +44,7 @@ impl Attestations {
 
     /// Returns this server's vote on `id`, if it has accepted that vertex. Peers rely on the flags
     /// after a restart, so they are set only while no record waits for its fsync.
-    pub(super) fn attest_vertex(
-        &self,
-        view: &View,
-        effects: &Effects,
-        id: &VertexId,
-    ) -> Option<Attestation> {
+    fn attest_vertex(&self, view: &View, effects: &Effects, id: &VertexId) -> Option<Attestation> {
         let (key, _) = view.dag.find_node(id)?;
         let is_durable = !effects.has_unfinished_write();
         Some(Attestation {

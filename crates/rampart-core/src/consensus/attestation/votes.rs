@@ -1,6 +1,6 @@
 //! Collects the peers' votes on vertices, and decides which twins they justify (V9).
 
-use super::exposure::{compute_max_weight, compute_weight};
+use super::exposure::{compute_max_weight, compute_min_referrer_count, compute_weight};
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{Attestation, TwinCharge, WalRecord};
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex, VertexId};
@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The servers that have set each flag of an [`Attestation`] for one vertex.
 #[derive(Default)]
-pub struct Votes {
-    pub holders: ServerSet,
-    pub ready: ServerSet,
+struct Votes {
+    ready: ServerSet,
     referrers: ServerSet,
     sponsors: ServerSet,
 }
@@ -22,8 +21,8 @@ pub struct VoteTable {
     charges: BTreeMap<VertexId, (ServerIndex, usize)>,
     /// The sum of the charges of each sponsor.
     charged_weights: Vec<usize>,
-    /// The referrers that have justified a version of each slot. An honest server votes for one
-    /// version, so at most three versions of a slot are free.
+    /// The referrers that have justified a version of each slot. Each counts once, so at most three
+    /// versions of a slot are free.
     spent_referrers: BTreeMap<(Round, ServerIndex), ServerSet>,
 }
 
@@ -38,20 +37,15 @@ impl VoteTable {
         }
     }
 
-    /// Returns the votes on `id`, if they are being collected.
-    pub fn get_votes(&self, id: &VertexId) -> Option<&Votes> {
-        self.votes.get(id)
-    }
-
     /// Collects votes on `id` too.
-    pub fn add_subject(&mut self, id: VertexId) {
+    fn add_subject(&mut self, id: VertexId) {
         self.votes.entry(id).or_default();
     }
 
     /// Collects votes on `ids` and on the charged twins, and drops all others.
-    pub fn set_subjects(&mut self, ids: BTreeSet<VertexId>) {
+    pub fn set_subjects(&mut self, ids: &BTreeSet<VertexId>) {
         self.votes.retain(|id, _| ids.contains(id) || self.charges.contains_key(id));
-        ids.into_iter().for_each(|id| self.add_subject(id));
+        ids.iter().for_each(|id| self.add_subject(*id));
     }
 
     /// Counts the `attestation` of `voter`, and refunds its vertex if that is now free.
@@ -64,7 +58,6 @@ impl VoteTable {
     ) {
         let Some(votes) = self.votes.get_mut(&attestation.id) else { return };
         for (voters, is_set) in [
-            (&mut votes.holders, true),
             (&mut votes.ready, attestation.is_ready),
             (&mut votes.referrers, attestation.is_parent),
             (&mut votes.sponsors, attestation.is_exposed),
@@ -80,8 +73,8 @@ impl VoteTable {
     pub fn has_support(&self, view: &View, id: &VertexId) -> bool {
         self.votes.get(id).is_some_and(|votes| {
             !votes.sponsors.is_empty()
-                || votes.ready.len().max(votes.referrers.len())
-                    >= view.get_committee().get_weak_quorum()
+                || votes.ready.len() >= view.get_committee().get_weak_quorum()
+                || votes.referrers.len() >= compute_min_referrer_count(view.get_committee())
         })
     }
 
@@ -144,7 +137,8 @@ impl VoteTable {
     fn try_spend_referrers(&mut self, view: &View, effects: &mut Effects, id: VertexId) -> bool {
         let referrers = self.votes.get(&id).map_or(ServerSet::EMPTY, |votes| votes.referrers);
         let spent = self.spent_referrers.entry((id.round, id.author)).or_default();
-        let is_free = (referrers - *spent).len() >= view.get_committee().get_weak_quorum();
+        let is_free =
+            (referrers - *spent).len() >= compute_min_referrer_count(view.get_committee());
         if is_free {
             self.spend_referrers(id, referrers);
             effects.append_record(WalRecord::TwinCharge {

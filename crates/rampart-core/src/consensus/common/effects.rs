@@ -95,11 +95,7 @@ impl Effects {
         class: TrafficClass,
         replies: Vec<ConsensusMessage>,
     ) {
-        if !replies.is_empty() {
-            let messages = replies.into_iter().map(Message::Consensus).collect();
-            let envelope = Envelope::new(ServerSet::from_iter([peer]), messages);
-            self.push(ConsensusOutput::Send(envelope.with_class(class)));
-        }
+        self.multicast_in_class(ServerSet::from_iter([peer]), class, replies);
     }
 
     /// Queues `vertices` as a reply, except for one of this server that is not durable yet (V5).
@@ -140,9 +136,19 @@ impl Effects {
 
     /// Queues messages for several peers that depend on no write.
     pub fn multicast(&mut self, recipients: ServerSet, messages: Vec<ConsensusMessage>) {
+        self.multicast_in_class(recipients, TrafficClass::Control, messages);
+    }
+
+    /// Like [`Self::multicast`], in the share of `class`.
+    pub fn multicast_in_class(
+        &mut self,
+        recipients: ServerSet,
+        class: TrafficClass,
+        messages: Vec<ConsensusMessage>,
+    ) {
         if !recipients.is_empty() && !messages.is_empty() {
             let messages = messages.into_iter().map(Message::Consensus).collect();
-            self.push(ConsensusOutput::Send(Envelope::new(recipients, messages)));
+            self.push(ConsensusOutput::Send(Envelope::new(recipients, messages).with_class(class)));
         }
     }
 

@@ -303,6 +303,11 @@ impl DagRound {
         NodeSet { first_versions: self.authors, twins: self.forked_nodes.twins.clone() }
     }
 
+    /// Returns the digest of the first version of `author`.
+    pub fn get_first_digest(&self, author: ServerIndex) -> Option<&[u8; 32]> {
+        self.authors.contains(author).then(|| &self.first_digests[author.as_usize()])
+    }
+
     /// Returns the size of the batch of the first version, or 0.
     pub fn get_batch_size(&self, author: ServerIndex) -> usize {
         self.batch_sizes[author.as_usize()] as usize

@@ -126,6 +126,9 @@ impl Consensus {
                 floor,
                 &votes,
             ),
+            ConsensusMessage::RoundVotes(votes) => {
+                self.attestations.receive_round_votes(&self.view, sender, &votes)
+            }
             ConsensusMessage::Ancestry { vertex, parent_digests } => {
                 self.receive_ancestry(sender, vertex, &parent_digests)
             }

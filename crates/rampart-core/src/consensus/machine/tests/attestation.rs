@@ -4,7 +4,7 @@ use super::equivocation::{build_group, sign_rounds, sign_twin, sign_wide_vertex}
 use super::synchronization::receive_broadcasts;
 use super::*;
 use crate::consensus::attestation::{compute_max_weight, compute_weight};
-use crate::protocol::{Attestation, RecoveryReply, WalWrite};
+use crate::protocol::{Attestation, RecoveryReply, RoundVotes, TrafficClass, WalWrite};
 
 /// The flags of a vote: `is_ready`, `is_parent` and `is_exposed`.
 type Flags = (bool, bool, bool);
@@ -120,8 +120,23 @@ impl Harness {
             Message::Consensus(ConsensusMessage::AttestationRequest { ids, .. }) => {
                 build_votes(ids.clone())
             }
-            Message::Consensus(ConsensusMessage::Attestations { votes, .. }) => {
-                build_votes(votes.iter().map(|vote| vote.id).collect())
+            Message::Consensus(ConsensusMessage::RoundVotes(votes)) => {
+                let vertices = self.server.get_dag().get_referenced_round(votes.round);
+                let find_flags =
+                    |author| get_flags(&vertices.get_versions(author)[0].vertex.get_id());
+                let authors: ServerSet =
+                    votes.authors.iter().filter(|it| find_flags(*it).is_some()).collect();
+                let ready_authors =
+                    authors.iter().filter(|it| find_flags(*it).unwrap().0).collect();
+                let digests = vertices.collect_digests(&authors, &[]);
+                let votes = RoundVotes::new(
+                    self.peer_floor,
+                    votes.round,
+                    [authors, ready_authors],
+                    &digests,
+                    1,
+                );
+                Some(ConsensusMessage::RoundVotes(votes.into()))
             }
             Message::Consensus(ConsensusMessage::AncestryRequest { id, .. }) => {
                 let entry = self.supplied.iter().find(|(vertex, _)| vertex.get_id() == *id);
@@ -190,13 +205,13 @@ fn accepts_the_vertex_of_a_sponsor_whose_allowance_other_twins_have_used_up() {
 }
 
 #[test]
-fn a_twin_without_a_sponsor_needs_f_plus_one_votes_of_one_kind() {
+fn a_twin_without_a_sponsor_needs_f_plus_one_ready_votes_or_over_a_quarter_of_all_edges() {
     for (flags, voter_count, is_accepted) in [
         (HOLDER, 6, false),
         (READY, 2, false),
         (READY, 3, true),
-        (PARENT, 2, false),
-        (PARENT, 3, true),
+        (PARENT, 1, false),
+        (PARENT, 2, true),
     ] {
         let (mut harness, first_round) = start_after_first_round();
         let child = broadcast_child_of_twin(&mut harness, 1, &first_round);
@@ -313,7 +328,8 @@ fn a_sponsor_supplies_only_its_reserve_and_is_refunded_for_one_version_of_each_s
     let accepted: Vec<_> = ids.map(|(vertex, _)| vertex.get_id()).collect();
     harness.run(|peer, id| match peer {
         1 => Some(SPONSOR),
-        _ => accepted.contains(id).then_some(PARENT),
+        2..=4 => accepted.contains(id).then_some(PARENT),
+        _ => None,
     });
     let refunded_count = count_twins(&harness) - sponsored_count;
     assert!((1..=27).contains(&refunded_count), "{refunded_count} further twins");
@@ -353,7 +369,8 @@ fn a_restart_does_not_renew_the_reserve_of_a_sponsor() {
     let accepted: Vec<_> = ids.map(|(vertex, _)| vertex.get_id()).collect();
     harness.run(|peer, id| match peer {
         1 => Some(SPONSOR),
-        _ => accepted.contains(id).then_some(PARENT),
+        2..=4 => accepted.contains(id).then_some(PARENT),
+        _ => None,
     });
     let refunded_count = count_twins(&harness) - later_count;
     assert!((1..=27).contains(&refunded_count), "{refunded_count} further twins");
@@ -373,7 +390,7 @@ fn the_bounds_on_twins_fit_4_gib_at_400_servers() {
 }
 
 #[test]
-fn sponsors_its_parents_across_a_restart_until_a_quorum_references_them() {
+fn sponsors_its_parents_across_a_restart_until_enough_authors_reference_them() {
     let (mut harness, first_round) = start_after_first_round();
     harness.enable_signing();
     harness.run(|_, _| None);
@@ -386,6 +403,75 @@ fn sponsors_its_parents_across_a_restart_until_a_quorum_references_them() {
     harness.run(|_, _| None);
     assert_eq!(harness.request_vote(&first_round[4]), PARENT);
     assert_eq!(harness.request_vote(&first_round[5]), (false, true, true));
+}
+
+#[test]
+fn f_authors_without_counted_edges_and_a_silent_server_block_no_proposal() {
+    // Servers 1 to 10 acknowledge nothing and server 31 is silent, which leaves one referrer below a quorum.
+    let fixture = Fixture::with_size(32);
+    let mut harness = Harness::start(fixture, Vec::new());
+    harness.enable_signing();
+    let mut parents = Vec::new();
+    for round in (1..=40).map(Round) {
+        let sign_vertex = |author| {
+            harness.fixture.sign_vertex(author, &parents, |body| {
+                let groups = body.edges.iter_mut().filter(|_| author <= 10);
+                groups.for_each(|group| group.unacknowledged = group.parents);
+            })
+        };
+        parents = (1..31).map(sign_vertex).collect();
+        for _ in 0..10 {
+            harness.now += harness.server.view.timing.get_pacing_interval() / 5;
+            poll_messages(&mut harness.server, harness.now);
+            if harness.server.effects.is_writing() {
+                harness.server.handle_input(harness.now, ConsensusInput::WriteCompleted);
+            }
+        }
+        assert_eq!(harness.server.view.get_own_round(), round);
+        receive_broadcasts(&mut harness.server, harness.now, &parents);
+    }
+}
+
+#[test]
+fn votes_take_a_fifth_of_the_uplink_at_most_while_they_keep_changing() {
+    let fixture = Fixture::with_size(400);
+    let first_round = fixture.sign_round(&[]);
+    let (known, late) = first_round.split_at(300);
+    let mut harness = Harness::start(fixture, build_records(known));
+    let (server, mut byte_count) = (&mut harness.server, 0);
+    (1..400).for_each(|it| receive_message(server, harness.now, it, ConsensusMessage::Blocked));
+    for vertex in late {
+        harness.now += Duration::from_millis(50);
+        receive_broadcasts(server, harness.now, std::slice::from_ref(vertex));
+        for output in server.poll_outputs(harness.now) {
+            match output {
+                ConsensusOutput::Send(envelope)
+                    if matches!(envelope.messages[0].get_type_name(), "round_votes") =>
+                {
+                    assert_eq!(envelope.class, TrafficClass::Repair);
+                    byte_count +=
+                        rampart_types::encode(&envelope.messages).len() * envelope.recipients.len();
+                }
+                ConsensusOutput::Write(_) => {
+                    server.handle_input(harness.now, ConsensusInput::WriteCompleted)
+                }
+                _ => {}
+            }
+        }
+    }
+    let rate = server.view.timing.get_config().upload_bytes_per_second as f64;
+    let share = byte_count as f64 / rate / harness.now.as_secs_f64();
+    assert!((0.1..0.21).contains(&share), "{share}");
+}
+
+#[test]
+fn a_vote_for_another_version_counts_for_no_first_version() {
+    let digests = [[1; 32], [2; 32], [3; 32]];
+    let authors: ServerSet = [0, 4, 6].map(ServerIndex).into_iter().collect();
+    let votes = RoundVotes::new(Round(0), Round(1), [authors; 2], &digests, 7);
+    let matches =
+        votes.find_matches(|author| [&digests[0], &[9; 32]].get(author.as_usize() / 3).copied());
+    assert_eq!(matches, ServerSet::from_iter([ServerIndex(0)]));
 }
 
 #[test]
@@ -513,7 +599,7 @@ fn f_blocked_peers_beside_one_honest_server_start_no_votes_in_a_timely_round() {
             server.handle_input(now, ConsensusInput::WriteCompleted);
             vote_count += messages
                 .iter()
-                .filter(|it| matches!(it.1, ConsensusMessage::Attestations { .. }))
+                .filter(|it| matches!(it.1, ConsensusMessage::RoundVotes(_)))
                 .count();
         }
         vote_count
