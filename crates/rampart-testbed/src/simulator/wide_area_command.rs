@@ -119,6 +119,9 @@ pub struct WideAreaArguments {
     /// Delays every message from and to those servers.
     #[arg(long, default_value_t = 0)]
     slow_server_delay_ms: u64,
+    /// The simulated time from which those servers are so short of CPU time for 5 s that they become followers.
+    #[arg(long)]
+    slow_server_shortage_start_seconds: Option<u64>,
     /// Offers the liars fresh valid events at this multiple of the rate, which they propose and
     /// forward as busy honest servers do. Behaviours with a separate proposer refuse them.
     #[arg(long, default_value_t = 0, requires = "behaviour")]
@@ -344,6 +347,11 @@ impl WideAreaArguments {
             hardware.verification_byte_duration =
                 Duration::from_nanos(self.verification_byte_ns).mul_f64(hardware.cpu_cost_factor);
         }
+        scenario.faults.extend(self.slow_server_shortage_start_seconds.map(|seconds| Fault {
+            start: Duration::from_secs(seconds),
+            duration: Duration::from_secs(5),
+            kind: FaultKind::CpuShortage(slow_servers),
+        }));
         if self.slow_server_delay_ms > 0 {
             let effect = LinkEffect::Delay(Duration::from_millis(self.slow_server_delay_ms));
             let (senders, recipients) = (slow_servers, self.servers.to_set());
