@@ -1,6 +1,8 @@
 //! A bit matrix whose rows and columns are servers, such as who acknowledges whose batch.
 
-use rampart_types::{ServerIndex, ServerSet};
+use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
+
+const COUNT_BIT_COUNT: usize = MAX_SERVER_COUNT.ilog2() as usize + 1;
 
 /// Is written by row and read by column.
 ///
@@ -10,8 +12,8 @@ pub struct ServerMatrix {
     server_count: usize,
     /// For each 64 adjacent columns, their word of every row. Empty until a bit is set.
     words: Vec<u64>,
-    /// Set `k` holds bit `k` of each column's count, so one addition updates all columns.
-    count_bits: Vec<ServerSet>,
+    /// For each 64 adjacent columns, word `k` holds bit `k` of their counts, so one addition updates all.
+    count_bits: Vec<[u64; COUNT_BIT_COUNT]>,
 }
 
 impl ServerMatrix {
@@ -24,29 +26,25 @@ impl ServerMatrix {
             *self = Self {
                 server_count,
                 words: vec![0; server_count * server_count.div_ceil(64)],
-                count_bits: vec![ServerSet::EMPTY; server_count.ilog2() as usize + 1],
+                count_bits: vec![[0; _]; server_count.div_ceil(64)],
             };
         }
-        let row_words = self.words[row.as_usize()..].iter_mut().step_by(server_count);
+        let blocks = self.words.chunks_exact_mut(server_count).zip(&mut self.count_bits);
         // The groups of deep edges are sparse, and their rounds are not in the cache.
-        let new_words = row_words.zip(columns.as_words()).map(|(stored, word)| match word {
-            0 => 0,
-            _ => word & !std::mem::replace(stored, *stored | word),
-        });
-        let mut carries = ServerSet::from_words(new_words);
-        for bits in &mut self.count_bits {
-            if carries.is_empty() {
-                break;
+        for ((words, count_bits), word) in blocks.zip(columns.as_words()).filter(|it| *it.1 != 0) {
+            let stored = &mut words[row.as_usize()];
+            let mut carries = word & !std::mem::replace(stored, *stored | word);
+            // An early exit would be a mispredicted branch.
+            for bits in count_bits {
+                (*bits, carries) = (*bits ^ carries, *bits & carries);
             }
-            (*bits, carries) = (*bits ^ carries, *bits & carries);
         }
     }
 
     /// Returns the number of rows whose bit in `column` is set.
     pub fn count_column(&self, column: ServerIndex) -> usize {
-        self.count_bits
-            .iter()
-            .rfold(0, |count, bits| count << 1 | usize::from(bits.contains(column)))
+        let count_bits = self.count_bits.get(column.as_usize() / 64).into_iter().flatten();
+        count_bits.rfold(0, |count, bits| count << 1 | (bits >> (column.0 % 64) & 1) as usize)
     }
 
     /// Returns the rows whose bit in `column` is set. It reads a word of every row.
