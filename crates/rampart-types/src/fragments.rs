@@ -6,8 +6,8 @@
 use crate::merkle::{MerkleFrontier, hash_children};
 use crate::{DECODING_FRAGMENT_COUNT, Digest, FRAGMENT_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
-use reed_solomon_simd::engine::{DefaultEngine, Engine};
-use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
+use commonware_cryptography::reed_solomon::engine::{DefaultEngine, Engine, ShardsRefMut};
+use commonware_cryptography::reed_solomon::rate::{LowRateDecoder, RateDecoder};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The bytes that the codec processes at once in each shard.
@@ -74,33 +74,41 @@ pub fn encode_stripe(stripe: &[u8], indexes: &[u16]) -> (Digest, FragmentSet) {
     encode_with_engine(stripe, indexes, DefaultEngine::new())
 }
 
+/// Computes the recovery shards of the library's `LowRateEncoder`, but hashes each group of
+/// [`DECODING_FRAGMENT_COUNT`] while it is in the CPU's L2 cache. That encoder needs 2 MiB for a block.
 fn encode_with_engine(
     stripe: &[u8],
     indexes: &[u16],
     engine: impl Engine,
 ) -> (Digest, FragmentSet) {
+    const GROUP_SIZE: usize = DECODING_FRAGMENT_COUNT;
     let fragment_length = compute_fragment_length(stripe.len());
-    let (mut bytes, mut leaves) = (vec![0; indexes.len() * fragment_length], Vec::new());
-    let first_length = fragment_length.min(PIECE_BYTES);
-    let mut encoder =
-        LowRateEncoder::new(DECODING_FRAGMENT_COUNT, FRAGMENT_COUNT, first_length, engine, None)
-            .expect(VALID_SIZES);
-    let blocks = stripe.chunks(DECODING_FRAGMENT_COUNT * PIECE_BYTES);
-    for (offset, block) in (0..).step_by(PIECE_BYTES).zip(blocks) {
+    let mut bytes = vec![0; indexes.len() * fragment_length];
+    let mut leaf_groups = vec![Vec::new(); FRAGMENT_COUNT / GROUP_SIZE];
+    let (mut coefficients, mut values) = (Vec::<[u8; SYMBOL_BYTES]>::new(), Vec::new());
+    for (offset, block) in (0..).step_by(PIECE_BYTES).zip(stripe.chunks(GROUP_SIZE * PIECE_BYTES)) {
         let piece_length = compute_fragment_length(block.len());
-        encoder.reset(DECODING_FRAGMENT_COUNT, FRAGMENT_COUNT, piece_length).expect(VALID_SIZES);
-        let mut padded_block = block.to_vec();
-        padded_block.resize(DECODING_FRAGMENT_COUNT * piece_length, 0);
-        for piece in padded_block.chunks(piece_length) {
-            encoder.add_original_shard(piece).expect(VALID_SIZES);
-        }
-        let result = encoder.encode().expect(VALID_SIZES);
-        let pieces: Vec<_> = result.recovery_iter().collect();
-        extend_leaves(&mut leaves, &pieces);
-        for (fragment, index) in bytes.chunks_mut(fragment_length).zip(indexes) {
-            fragment[offset..][..piece_length].copy_from_slice(pieces[usize::from(*index)]);
+        let symbol_count = piece_length / SYMBOL_BYTES;
+        coefficients.resize(GROUP_SIZE * symbol_count, [0; SYMBOL_BYTES]);
+        let (data, padding) = coefficients.as_flattened_mut().split_at_mut(block.len());
+        data.copy_from_slice(block);
+        padding.fill(0);
+        let mut shards = ShardsRefMut::new(GROUP_SIZE, symbol_count, &mut coefficients);
+        engine.ifft(&mut shards, 0, GROUP_SIZE, GROUP_SIZE, 0);
+        for (first_index, leaves) in (0..).step_by(GROUP_SIZE).zip(&mut leaf_groups) {
+            values.clone_from(&coefficients);
+            let mut shards = ShardsRefMut::new(GROUP_SIZE, symbol_count, &mut values);
+            engine.fft(&mut shards, 0, GROUP_SIZE, GROUP_SIZE, first_index + GROUP_SIZE);
+            let pieces: Vec<_> = values.as_flattened().chunks(piece_length).collect();
+            extend_leaves(leaves, &pieces);
+            for (fragment, index) in bytes.chunks_mut(fragment_length).zip(indexes) {
+                if let Some(piece) = pieces.get(usize::from(*index).wrapping_sub(first_index)) {
+                    fragment[offset..][..piece_length].copy_from_slice(piece);
+                }
+            }
         }
     }
+    let leaves = leaf_groups.concat();
     let mut frontier = MerkleFrontier::default();
     let mut levels = frontier.extend(&leaves);
     levels.insert(0, leaves);
@@ -217,9 +225,9 @@ impl VerifiedFragments {
                     .add_recovery_shard(usize::from(*index), &fragment[start..end])
                     .expect(VALID_SIZES);
             }
-            let result = decoder.decode().expect(VALID_SIZES);
+            let result = decoder.decode(false).expect(VALID_SIZES).expect("no original is given");
             for offset in (0..end - start).step_by(PIECE_BYTES) {
-                for (_, pieces) in result.restored_original_iter() {
+                for (_, pieces) in result.original_iter() {
                     stripe
                         .extend_from_slice(&pieces[offset..pieces.len().min(offset + PIECE_BYTES)]);
                 }

@@ -1,8 +1,8 @@
 use super::*;
 use crate::{Assignment, Committee, MAX_SERVER_COUNT, ServerIndex};
+use commonware_cryptography::reed_solomon::engine::{Naive, Scalar};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use reed_solomon_simd::engine::{Naive, NoSimd};
 
 fn create_stripe(length: usize) -> Vec<u8> {
     let mut stripe = vec![0; length];
@@ -70,7 +70,7 @@ fn all_engines_compute_the_pinned_fragment_root() {
         expected.0.to_string(),
         "3ed5ea4424fe3d8c5b7e3e62a1eca5e35c6d094bd0ee72d773a42f65a187ea65"
     );
-    assert_eq!(encode_with_engine(&stripe, &[0, 1000], NoSimd::new()), expected);
+    assert_eq!(encode_with_engine(&stripe, &[0, 1000], Scalar::new()), expected);
     assert_eq!(encode_with_engine(&stripe, &[0, 1000], Naive::new()), expected);
 }
 
