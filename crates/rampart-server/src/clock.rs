@@ -1,8 +1,9 @@
 //! The clocks of the process. The time of day is never read.
 
+use prometheus_client::metrics::counter::Counter;
 use rampart_core::Timestamp;
 use rustix::time::{ClockId, clock_gettime};
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 /// Freshness must lapse while the machine is suspended, which Linux's `CLOCK_MONOTONIC` ignores.
 #[cfg(target_os = "linux")]
@@ -23,6 +24,18 @@ pub(crate) fn read_process_cpu_time() -> Duration {
 /// Returns the CPU time of the calling thread.
 pub(crate) fn read_thread_cpu_time() -> Duration {
     read(ClockId::ThreadCPUTime)
+}
+
+/// Runs `work`, adds its CPU time to `seconds`, and returns its result and that time. It takes no lock.
+pub(crate) fn measure_cpu_time<T>(
+    seconds: &Counter<f64, AtomicU64>,
+    work: impl FnOnce() -> T,
+) -> (T, Duration) {
+    let initial_cpu_time = read_thread_cpu_time();
+    let result = work();
+    let cpu_time = read_thread_cpu_time() - initial_cpu_time;
+    seconds.inc_by(cpu_time.as_secs_f64());
+    (result, cpu_time)
 }
 
 fn read(clock: ClockId) -> Duration {

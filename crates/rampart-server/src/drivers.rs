@@ -1,8 +1,8 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
-use crate::clock::CpuWaitMeter;
+use crate::clock::{CpuWaitMeter, measure_cpu_time};
+use crate::encoding_scheduler::EncodingScheduler;
 use crate::health::StallDetector;
-use crate::idle_thread::IdleThreads;
 use crate::mailbox::Mailbox;
 use crate::network::{LinkSettings, Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
@@ -50,7 +50,7 @@ pub(crate) struct Drivers {
     proof_relays: Arc<WorkerPool>,
     log_syncer: Arc<WorkerPool>,
     history_workers: Arc<WorkerPool>,
-    idle_encoders: Arc<IdleThreads>,
+    encoding_scheduler: Arc<EncodingScheduler>,
     /// The ledger thread's busy time that consensus has not been given.
     ledger_busy_time: Mutex<Duration>,
     is_stopped: AtomicBool,
@@ -72,7 +72,7 @@ impl Drivers {
             // The second thread starts when a write of day records overlaps the log's fsync.
             log_syncer: WorkerPool::new("log-sync", Priority::Normal, 2)?,
             history_workers: WorkerPool::new("history", Priority::Low, HISTORY_THREAD_COUNT)?,
-            idle_encoders: IdleThreads::start("idle-encoder")?.into(),
+            encoding_scheduler: EncodingScheduler::start()?.into(),
             ledger_busy_time: Mutex::default(),
             is_stopped: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
@@ -287,17 +287,29 @@ impl Drivers {
             JobKind::ProofVerification => &self.proof_relays,
             JobKind::Download => &self.handle.0.workers,
             JobKind::Sync | JobKind::DayRecords => &self.log_syncer,
-            JobKind::Encoding | JobKind::History => &self.history_workers,
+            JobKind::Encoding | JobKind::OverdueEncoding | JobKind::History => {
+                &self.history_workers
+            }
         };
-        let (idle_prover, idle_encoders) = (self.idle_prover.clone(), self.idle_encoders.clone());
+        let (idle_prover, scheduler) = (self.idle_prover.clone(), self.encoding_scheduler.clone());
+        let (context, seconds) =
+            (shared.context.clone(), shared.metrics.sealing_cpu_seconds.clone());
+        let run_sealing_job =
+            move |job: LedgerJob| measure_cpu_time(&seconds, || job.run(&context));
         pool.spawn_job(move || {
             let result = match kind {
                 JobKind::Chain => idle_prover.run_job(&shared, job),
                 JobKind::ProofVerification => idle_prover.run_verification_job(shared.clone(), job),
-                JobKind::Download | JobKind::History => job.run(&shared.context),
-                JobKind::Encoding => {
-                    let context = shared.context.clone();
-                    idle_encoders.run_job(move || job.run(&context))
+                JobKind::Download => job.run(&shared.context),
+                JobKind::History => run_sealing_job(job).0,
+                JobKind::Encoding | JobKind::OverdueEncoding => {
+                    let is_short_of_cpu_time = shared.consensus_status.lock().is_follower;
+                    let is_overdue = kind == JobKind::OverdueEncoding;
+                    scheduler.run_job(
+                        move || run_sealing_job(job),
+                        is_overdue,
+                        is_short_of_cpu_time,
+                    )
                 }
                 JobKind::Sync => {
                     shared.health.log_sync.watch_operation(|| job.run(&shared.context))

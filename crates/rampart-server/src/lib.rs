@@ -8,6 +8,7 @@ mod clock;
 mod config;
 mod data_owner;
 mod drivers;
+mod encoding_scheduler;
 mod epoch_state;
 mod extensions;
 pub mod files;

@@ -22,6 +22,7 @@ use std::sync::{Weak, atomic::AtomicU64};
 pub(crate) struct Metrics {
     pub network: NetworkCounters,
     pub prover_cpu_seconds: Counter<f64, AtomicU64>,
+    pub sealing_cpu_seconds: Counter<f64, AtomicU64>,
     pub wal_write_seconds: Histogram,
     pub ledger_poll_seconds: Histogram,
     pub consensus_poll_seconds: Histogram,
@@ -42,12 +43,18 @@ impl Metrics {
         let ledger_poll_seconds = add_histogram("ledger_poll_seconds", "One step of the ledger");
         let consensus_poll_seconds =
             add_histogram("consensus_poll_seconds", "One step of consensus");
-        let prover_cpu_seconds = Counter::default();
-        registry.register(
-            "prover_cpu_seconds",
-            "CPU time of computing and verifying day proofs",
-            prover_cpu_seconds.clone(),
-        );
+        let [prover_cpu_seconds, sealing_cpu_seconds] = [
+            ("prover_cpu_seconds", "CPU time of computing and verifying day proofs"),
+            (
+                "sealing_cpu_seconds",
+                "CPU time of computing, storing and reading shards and snapshots",
+            ),
+        ]
+        .map(|(name, help)| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        });
         registry.register_collector(Box::new(StatusCollector(shared)));
         let network = NetworkCounters::register(registry);
         let mut add_counter = |name: &'static str, help: &'static str| {
@@ -58,6 +65,7 @@ impl Metrics {
         Self {
             network,
             prover_cpu_seconds,
+            sealing_cpu_seconds,
             wal_write_seconds,
             ledger_poll_seconds,
             consensus_poll_seconds,

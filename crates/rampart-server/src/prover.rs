@@ -3,7 +3,7 @@
 //! An unprivileged thread cannot leave the idle scheduling class. So a thread of normal priority
 //! gives each job to an idle one, and computes it itself if no result has arrived when it is due.
 
-use crate::clock::read_thread_cpu_time;
+use crate::clock::{measure_cpu_time, read_thread_cpu_time};
 use crate::handle::SharedState;
 use crate::idle_thread::{IdleThread, IdleThreads};
 use crate::read_clock;
@@ -103,9 +103,5 @@ impl IdleProver {
 
 /// Runs a job on a day proof, and returns its result and its CPU time, which the metrics count.
 fn run_metered_job(shared: &SharedState, job: LedgerJob) -> (LedgerJobResult, Duration) {
-    let initial_cpu_time = read_thread_cpu_time();
-    let result = job.run(&shared.context);
-    let cpu_time = read_thread_cpu_time() - initial_cpu_time;
-    shared.metrics.prover_cpu_seconds.inc_by(cpu_time.as_secs_f64());
-    (result, cpu_time)
+    measure_cpu_time(&shared.metrics.prover_cpu_seconds, || job.run(&shared.context))
 }

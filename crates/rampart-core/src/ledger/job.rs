@@ -27,6 +27,8 @@ pub enum JobKind {
     DayRecords,
     /// The encoding of one stripe, for an idle core. It takes no lock. At most one is outstanding.
     Encoding,
+    /// The same for a low-priority thread, once the encoding has long been behind the log.
+    OverdueEncoding,
     /// Reads and writes of shards and snapshots, for low-priority threads that may block.
     History,
 }

@@ -16,6 +16,7 @@ use crate::error::{LogResult, ignore_corruption};
 use crate::{DirectorySecret, Disk};
 use bytes::Bytes;
 use file::{DERIVED_PREFIXES, ENTRIES_PREFIX, OFFSETS_PREFIX};
+use offsets::MAX_SLOT_COUNT;
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::{CertifiedState, Entry, FederationId, Position};
@@ -27,6 +28,8 @@ use std::{io, ops::RangeInclusive, sync::Arc};
 const MAX_OPEN_SEGMENT_COUNT: usize = 16;
 /// The entry bytes that [`SegmentSet::visit_entries`] holds at once.
 const MAX_VISITED_BYTES: usize = 1 << 20;
+/// A little more than a typical entry, so that the buffer of a read rarely moves.
+const RESERVED_BYTES_PER_ENTRY: usize = 256;
 
 /// Finds the segment of a position, and records which positions are damaged.
 pub(crate) struct SegmentSet {
@@ -76,8 +79,13 @@ impl RunCollector {
     /// Continues in `segment` up to `last_position`, or to the entry that reaches the size limit.
     pub fn read_segment(&mut self, segment: &Segment, last_position: Position) -> io::Result<()> {
         let positions = self.next_position..=last_position;
+        let further_count = (last_position - self.next_position.0).0.min(MAX_SLOT_COUNT) as usize;
+        let mut reserved_bytes = self.free_bytes.min(further_count * RESERVED_BYTES_PER_ENTRY);
         segment.visit_entries(positions, self.free_bytes, |position, _, payload| {
-            self.add_entry(position, payload)
+            self.add_entry(position, payload);
+            if let Some(run) = self.runs.last_mut() {
+                run.bytes.reserve(std::mem::take(&mut reserved_bytes));
+            }
         })
     }
 

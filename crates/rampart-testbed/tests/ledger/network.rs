@@ -278,9 +278,10 @@ impl Network {
                 let duration = match job.get_kind() {
                     JobKind::Chain => server.chain_step_duration * job.get_iteration_count() as u32,
                     JobKind::ProofVerification => self.verification_duration,
-                    JobKind::Download | JobKind::Encoding | JobKind::History => {
-                        Duration::from_millis(1)
-                    }
+                    JobKind::Download
+                    | JobKind::Encoding
+                    | JobKind::OverdueEncoding
+                    | JobKind::History => Duration::from_millis(1),
                     JobKind::Sync | JobKind::DayRecords => self.sync_duration,
                 };
                 let input = LedgerInput::JobCompleted(job.run(&server.context));

@@ -78,7 +78,9 @@ impl SegmentEncoder {
         if result.map(|()| self.stripe_frontier.get_size())? < self.stripe_entry_count {
             return Ok(None);
         }
-        let stripe = std::mem::take(&mut self.stripe);
+        // The next stripe probably has about the same size.
+        let next_stripe = Vec::with_capacity(self.stripe.len() * 9 / 8);
+        let stripe = std::mem::replace(&mut self.stripe, next_stripe);
         let (fragment_root, fragments) = encode_stripe(&stripe, indexes);
         let subtree_root = std::mem::take(&mut self.stripe_frontier).compute_root();
         self.rows.push(StripeRow { subtree_root, fragment_root, byte_count: stripe.len() as u32 });

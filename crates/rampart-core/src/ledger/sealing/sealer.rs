@@ -194,9 +194,11 @@ impl Sealer {
             && let Some(worker) = self.worker.take()
         {
             let busy_since = *self.busy_since.get_or_insert(effects.now);
-            let is_idle_job =
-                worker.has_input() && effects.now < busy_since + MAX_IDLE_ENCODING_DURATION;
-            let kind = if is_idle_job { JobKind::Encoding } else { JobKind::History };
+            let kind = match worker.has_input() {
+                true if effects.now < busy_since + MAX_IDLE_ENCODING_DURATION => JobKind::Encoding,
+                true => JobKind::OverdueEncoding,
+                false => JobKind::History,
+            };
             effects.start_job(Work::Sealing(SealingJob { worker, goal, kind }));
         }
     }

@@ -161,6 +161,9 @@ pub struct MetricsSample {
     pub server: ServerIndex,
     pub time_ms: TimeMs,
     pub cpu_time_ms: u64,
+    /// The parts of `cpu_time_ms` for day proofs, and for shards and snapshots.
+    pub prover_cpu_time_ms: u64,
+    pub sealing_cpu_time_ms: u64,
     pub resident_kib: u64,
     pub received_bytes: u64,
     pub sent_bytes: u64,

@@ -149,10 +149,13 @@ fn parse_metrics(text: &str, server: ServerIndex, time_ms: TimeMs) -> Result<Met
         value.with_context(|| format!("/metrics has no value for rampart_{name}"))
     };
     let get_integer = |name: &str| get_value(name).map(|value| value as u64);
+    let get_milliseconds = |name: &str| get_value(name).map(|seconds| (seconds * 1e3) as u64);
     Ok(MetricsSample {
         server,
         time_ms,
-        cpu_time_ms: (get_value("process_cpu_seconds")? * 1e3) as u64,
+        cpu_time_ms: get_milliseconds("process_cpu_seconds")?,
+        prover_cpu_time_ms: get_milliseconds("prover_cpu_seconds")?,
+        sealing_cpu_time_ms: get_milliseconds("sealing_cpu_seconds").unwrap_or(0),
         // Only Linux reports it.
         resident_kib: get_integer("process_resident_bytes").unwrap_or(0) / 1024,
         received_bytes: get_integer("peer_received_bytes")?,

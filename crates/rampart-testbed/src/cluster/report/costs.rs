@@ -15,6 +15,9 @@ pub struct Costs {
     /// Bytes that a server receives from peers, over the encoded bytes of the saved events.
     pub received_bytes_per_event_byte: f64,
     pub cpu_cores_per_server: f64,
+    /// The parts of `cpu_cores_per_server` for day proofs, and for shards and snapshots.
+    pub prover_cores_per_server: f64,
+    pub sealing_cores_per_server: f64,
     pub max_cpu_cores: f64,
     pub max_sent_mbit_per_second: f64,
     pub max_resident_mib: f64,
@@ -70,6 +73,7 @@ impl Costs {
                 .map(move |series| series.compute_increase(get_total) as f64 / series.get_seconds())
         };
         let compute_mean = |sum: f64| divide_or_zero(sum, all_series.len() as f64);
+        let compute_cores = |get_time_ms| compute_mean(compute_rates(get_time_ms).sum()) / 1e3;
         let sum_increases = |get_total: &dyn Fn(&MetricsSample) -> u64| -> u64 {
             all_series.iter().map(|series| series.compute_increase(get_total)).sum()
         };
@@ -94,8 +98,9 @@ impl Costs {
                 compute_mean(compute_rates(|sample| sample.received_bytes).sum()),
                 event_bytes_per_second,
             ),
-            cpu_cores_per_server: compute_mean(compute_rates(|sample| sample.cpu_time_ms).sum())
-                / 1e3,
+            cpu_cores_per_server: compute_cores(|sample| sample.cpu_time_ms),
+            prover_cores_per_server: compute_cores(|sample| sample.prover_cpu_time_ms),
+            sealing_cores_per_server: compute_cores(|sample| sample.sealing_cpu_time_ms),
             max_cpu_cores: compute_rates(|sample| sample.cpu_time_ms).fold(0.0, f64::max) / 1e3,
             max_sent_mbit_per_second: compute_rates(|sample| sample.sent_bytes).fold(0.0, f64::max)
                 * 8e-6,

@@ -292,8 +292,10 @@ impl fmt::Display for Report {
             (
                 "Server",
                 format!(
-                    "{:.2} cores (max {:.2}), max {:.0} MiB, max {:.0} Mbit/s sent",
+                    "{:.2} cores (prover {:.2}, sealing {:.2}, max {:.2}), max {:.0} MiB, max {:.0} Mbit/s sent",
                     costs.cpu_cores_per_server,
+                    costs.prover_cores_per_server,
+                    costs.sealing_cores_per_server,
                     costs.max_cpu_cores,
                     costs.max_resident_mib,
                     costs.max_sent_mbit_per_second
