@@ -12,7 +12,7 @@ rm -rf "dist/$name"
 mkdir -p "dist/$name"
 cp "$binary_directory/rampart" "$binary_directory/rampart-testbed" "dist/$name"
 strip "dist/$name/rampart" "dist/$name/rampart-testbed"
-cp -R README.md CHANGELOG.md docs packaging/*.service packaging/nginx.conf "dist/$name"
+cp -R README.md CHANGELOG.md docs packaging/*.service packaging/nginx.conf packaging/monitoring "dist/$name"
 
 cd dist
 tar -czf "$name.tar.gz" "$name"

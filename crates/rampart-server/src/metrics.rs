@@ -143,6 +143,12 @@ impl MetricWriter<'_> {
         let counts: Vec<_> =
             CauseCode::ALL.iter().map(|code| (code.as_str(), count_causes(*code))).collect();
         self.write_gauge_family("cause", "1 for each cause in the status", "code", &counts)?;
+        let help = "Always 1, with the severity of each cause";
+        let mut encoder = self.0.encode_descriptor("cause_info", help, None, MetricType::Gauge)?;
+        for code in CauseCode::ALL {
+            let labels = [("code", code.as_str()), ("severity", code.get_severity().as_str())];
+            encoder.encode_family(&labels)?.encode_gauge(&1u64)?;
+        }
         let Some(disk) = handle.0.health.get_disk_space() else { return Ok(()) };
         self.write_gauge("disk_free_bytes", "Available space for data/", disk.free_bytes)?;
         self.write_gauge("disk_total_bytes", "Size of the file system of data/", disk.total_bytes)

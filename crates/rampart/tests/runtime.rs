@@ -39,6 +39,25 @@ fn a_healthy_server_reports_metrics_and_stops_without_warnings() {
 }
 
 #[test]
+fn every_metric_of_the_alert_rules_and_the_grafana_dashboard_is_served() {
+    let cluster = TestCluster::start(2, 0);
+    let probe = Probe::new(&cluster, 0);
+    wait_until("the disk is measured", || probe.fetch_status().body.disk.is_some());
+    let metrics = probe.fetch_metrics();
+    let files = concat!(
+        include_str!("../../../packaging/monitoring/alerts.yml"),
+        include_str!("../../../packaging/monitoring/grafana.json")
+    );
+    let words = files.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("rampart_")));
+    assert!(names.len() > 30, "{names:?}");
+    for name in names {
+        let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
+        assert!(metrics.contains(&format!("# TYPE {family} ")), "{name}");
+    }
+}
+
+#[test]
 fn frozen_peers_end_the_quorum_until_they_resume() {
     let mut cluster = TestCluster::start(4, 0);
     cluster.pause(2);

@@ -15,6 +15,13 @@ pub enum Severity {
     Info,
 }
 
+impl Severity {
+    /// Returns the name that JSON and metrics use.
+    pub fn as_str(self) -> &'static str {
+        ["error", "warning", "info"][self as usize]
+    }
+}
+
 macro_rules! define_cause_codes {
     ($($(#[$meaning:meta])* $variant:ident = $name:literal, $severity:ident;)*) => {
         /// The stable name of a cause. `docs/operations.md` has a procedure for each, and a test

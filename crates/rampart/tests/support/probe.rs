@@ -53,8 +53,12 @@ impl Probe {
         read_to_string(stream).unwrap().split(' ').nth(1).unwrap().parse().unwrap()
     }
 
+    pub fn fetch_metrics(&self) -> String {
+        self.runtime.block_on(self.client.get_metrics()).unwrap().body
+    }
+
     pub fn read_metric(&self, name: &str) -> f64 {
-        let text = self.runtime.block_on(self.client.get_metrics()).unwrap().body;
+        let text = self.fetch_metrics();
         let prefix = format!("rampart_{name} ");
         let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
         value.unwrap_or_else(|| panic!("no metric {name} in {text}")).parse().unwrap()
