@@ -76,7 +76,8 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
   const cluster = await startCluster(context, 3600);
   const page = await openPage(context);
   const servers = Array.from({ length: 400 }, (_, index) => {
-    return { index, name: index === 7 ? MARKUP : `server-${index}`, is_connected: index !== 100, latest_round: 9 };
+    const measurements = { lateness_ms: index === 7 ? 900 : 10, round_trip_ms: 80.4, version: index < 10 ? "0.4.1+bb" : "0.4.0+aa" };
+    return { index, name: index === 7 ? MARKUP : `server-${index}`, is_connected: index !== 100, latest_round: 9, ...measurements };
   });
   const authors = servers.filter((server) => server.is_connected).map((server) => server.index);
   const diagnostics = {
@@ -96,6 +97,9 @@ test("dashboard shows 400 servers and a proof of misbehaviour", TEST_OPTIONS, as
   assert.equal(await page.locator("#dag .vertex").count(), 2);
   assert.equal(await page.locator("#peers.compact .connected").count(), 397);
   assert.deepEqual(await page.locator("#peers .equivocator").allTextContents(), [`7: ${MARKUP}`]);
+  const latestRow = await page.locator("#late-servers tr").first().locator("td").allTextContents();
+  assert.deepEqual(latestRow, [`7: ${MARKUP}`, "900 ms", "80 ms", "0.4.1+bb"]);
+  assert.equal(await page.locator("#peer-versions").innerText(), "389 with 0.4.0+aa · 10 with 0.4.1+bb");
   assert.match(await page.title(), /\(index \d+\) · Rampart$/);
 });
 

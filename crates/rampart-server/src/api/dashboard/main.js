@@ -5,7 +5,7 @@ import { renderDag } from "./dag.js";
 import { formatDuration, getElement, setText } from "./dom.js";
 import { renderEntries } from "./entries.js";
 import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
-import { renderEquivocations, renderPeers, renderState, renderStatus, renderUpstreams } from "./panels.js";
+import { renderEquivocations, renderLateServers, renderPeers, renderState, renderStatus, renderUpstreams } from "./panels.js";
 import { Poller } from "./poller.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -38,6 +38,7 @@ const diagnostics = new Poller(
       renderUpstreams(status.reply, reply);
       renderDag(getElement("dag"), reply);
       renderPeers(status.reply, reply);
+      renderLateServers(reply);
       renderEquivocations(reply);
     }
     renderFreshness();

@@ -3,6 +3,7 @@
 import { createElement, formatDuration, formatNumber, getElement, setText } from "./dom.js";
 
 const MAX_NAMED_PEER_COUNT = 24;
+const MAX_LATE_SERVER_COUNT = 6;
 /** A connected server whose latest vertex is further behind does not take part in the rounds. */
 const MAX_ROUND_LAG = 16;
 /** The caption of each condition of a server that needs attention. */
@@ -10,10 +11,14 @@ const PEER_PROBLEMS = {
   equivocator: "Signed two vertices of one round",
   incompatible: "Another peer protocol",
   disconnected: "Disconnected",
+  follower: "Short of CPU time",
   behind: "No recent vertex",
 };
 
 const describeServer = (server) => `${server.index}: ${server.name}`;
+
+const formatMilliseconds = (value) => (Number.isFinite(value) ? `${formatNumber(value)} ms` : "–");
+const listMeasurements = (server) => [formatMilliseconds(server.lateness_ms), formatMilliseconds(server.round_trip_ms), server.version ?? "–"];
 
 function describeFreshness({ staleness_ms: stalenessMs }) {
   if (stalenessMs === undefined) return "no recent reply";
@@ -74,12 +79,15 @@ export function renderPeers({ peers, round, equivocators, server_index: ownIndex
     if (equivocators.includes(server.index)) return "equivocator";
     if (server.index === ownIndex) return "own";
     if (!server.is_connected) return Number.isInteger(server.mismatched_protocol_version) ? "incompatible" : "disconnected";
+    if (server.is_follower) return "follower";
     return server.latest_round + MAX_ROUND_LAG < round ? "behind" : "connected";
   };
   const list = getElement("peers");
   if (list.children.length !== servers.length) list.replaceChildren(...servers.map((_, index) => createElement("li", { id: `peer-${index}` })));
   for (const [index, server] of servers.entries()) {
-    const title = `${describeServer(server)} (${getCondition(server)}, latest round ${server.latest_round})`;
+    const [lateness, roundTrip, version] = listMeasurements(server);
+    const details = `latest round ${server.latest_round}, lateness ${lateness}, round trip ${roundTrip}, version ${version}`;
+    const title = `${describeServer(server)} (${getCondition(server)}, ${details})`;
     Object.assign(list.children[index], { className: getCondition(server), title });
     setText(`peer-${index}`, describeServer(server));
   }
@@ -93,6 +101,19 @@ export function renderPeers({ peers, round, equivocators, server_index: ownIndex
     return indexes.length > 0 ? [`${caption}: ${indexes.slice(0, MAX_NAMED_PEER_COUNT).join(", ")}${omitted}`] : [];
   });
   setText("peer-problems", lines.join("\n"));
+}
+
+/** Renders the servers whose vertices arrive last, and the number of connected servers with each version. */
+export function renderLateServers({ servers }) {
+  const measured = servers.filter((server) => Number.isFinite(server.lateness_ms));
+  const latest = measured.sort((first, second) => second.lateness_ms - first.lateness_ms).slice(0, MAX_LATE_SERVER_COUNT);
+  const createRow = (cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, [cell])));
+  getElement("late-servers").replaceChildren(...latest.map((server) => createRow([describeServer(server), ...listMeasurements(server)])));
+
+  const counts = new Map();
+  for (const { version } of servers.filter((server) => server.is_connected && server.version)) counts.set(version, (counts.get(version) ?? 0) + 1);
+  const versions = [...counts].sort(([, first], [, second]) => second - first).slice(0, MAX_LATE_SERVER_COUNT);
+  setText("peer-versions", versions.map(([version, count]) => `${count} with ${version}`).join(" · "));
 }
 
 /** Shows a mirror's upstreams in place of the panels of consensus. */
