@@ -56,6 +56,10 @@ impl ApiMetrics {
             subscribers: Gauge::default(),
             recent_latencies: Mutex::new(latencies),
         };
+        // A rate misses the first increase of a series that has no earlier sample.
+        for code in [ErrorCode::Overloaded, ErrorCode::Unavailable] {
+            metrics.count_refusals(code, 0);
+        }
         handle.register_metrics(|registry| {
             let registry = registry.sub_registry_with_prefix("api");
             let help = "Time from an event's admission to its certificate";

@@ -7,6 +7,7 @@ import { renderEntries } from "./entries.js";
 import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
 import { renderEquivocations, renderLateServers, renderPeers, renderState, renderStatus, renderUpstreams } from "./panels.js";
 import { Poller } from "./poller.js";
+import { renderDisk, renderMembers } from "./summary.js";
 
 const POLL_INTERVAL_MS = 1000;
 const ENTRY_COUNT = 10;
@@ -22,6 +23,8 @@ const status = new Poller(
     if (reply) {
       const entriesPerSecond = previous && (1000 * (sample.position - previous.position)) / (sample.timeMs - previous.timeMs);
       renderStatus(reply, diagnostics.reply, entriesPerSecond);
+      renderMembers(reply);
+      renderDisk(reply);
       diagnostics.pollServer();
       entries.pollServer();
       pollLookup();

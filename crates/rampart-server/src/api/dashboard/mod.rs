@@ -12,7 +12,7 @@ const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of a file.
 pub(super) struct File(&'static str, &'static str, &'static str);
 
-static FILES: [File; 11] = [
+static FILES: [File; 12] = [
     File("/", "text/html; charset=utf-8", include_str!("index.html")),
     File("/dashboard/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     File("/dashboard/icon.svg", "image/svg+xml", include_str!("icon.svg")),
@@ -24,6 +24,7 @@ static FILES: [File; 11] = [
     File("/dashboard/entries.js", JAVASCRIPT, include_str!("entries.js")),
     File("/dashboard/lookup.js", JAVASCRIPT, include_str!("lookup.js")),
     File("/dashboard/poller.js", JAVASCRIPT, include_str!("poller.js")),
+    File("/dashboard/summary.js", JAVASCRIPT, include_str!("summary.js")),
 ];
 
 pub(super) fn find_file(path: &str) -> Option<&'static File> {

@@ -45,12 +45,11 @@ export function renderState(status) {
 
 /** Renders the header and the other tiles. `diagnostics` and `entriesPerSecond` are undefined after the first poll. */
 export function renderStatus(status, diagnostics, entriesPerSecond) {
-  const { day_progress: day, submit_latency_ms: latency, disk } = status;
+  const { day_progress: day, submit_latency_ms: latency } = status;
   const identity = [
     status.server_index === null ? status.role : `${diagnostics?.servers[status.server_index]?.name ?? "server"} (index ${status.server_index})`,
     `federation ${status.federation_id.slice(0, 12)} of ${status.server_count} servers`,
     `version ${status.version}`,
-    ...(disk ? [`${(disk.free_bytes / 1e9).toFixed(1)} GB free`] : []),
   ];
   setText("identity", identity.join(" · "));
   document.title = `${identity[0]} · Rampart`;
