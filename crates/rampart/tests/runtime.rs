@@ -42,7 +42,10 @@ fn a_healthy_server_reports_metrics_and_stops_without_warnings() {
 fn every_metric_of_the_alert_rules_and_the_grafana_dashboard_is_served() {
     let cluster = TestCluster::start(2, 0);
     let probe = Probe::new(&cluster, 0);
-    wait_until("the disk is measured", || probe.fetch_status().body.disk.is_some());
+    wait_until("the disk and the members are measured", || {
+        let status = probe.fetch_status().body;
+        status.disk.is_some() && status.membership.fault_margin.is_some()
+    });
     let metrics = probe.fetch_metrics();
     let files = concat!(
         include_str!("../../../packaging/monitoring/alerts.yml"),
