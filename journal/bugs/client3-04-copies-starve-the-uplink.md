@@ -16,7 +16,7 @@ A new Rust client limits its requests to 64 KiB until it has timed one, unless `
 
 **Failed.** The middle column: even one abandoned copy fills the link for the next call.
 
-**Open.** A request still times out on a very slow uplink, or on one that slows down. Once a bulk request times out, its smaller retries go to `f + 1` servers at once. The client cannot tell its own uplink from a frozen server, because the kernel's buffer hides an upload's progress.
+**Open.** Concurrent and hedged bulk requests now [divide 48 KiB](../client-failover-test.md), which fits the minimum link. One event cannot be divided, so its `f` copies can still time out together. The client cannot tell its own uplink from a frozen server, because the kernel's buffer hides an upload's progress.
 A retry to one server alone would make `f` frozen servers cost 20 s.
 
 **Tests.** `client_faults::a_large_event_has_the_uplink_to_itself_for_two_delays`, and its twin in `faults.test.ts`. `bulk_request_shrinks_after_a_timeout` checks the initial limit. `the_retry_of_a_large_request_has_the_uplink_to_itself` shows the mechanism of the remainder, and is expected to fail.

@@ -1,4 +1,4 @@
-# fixtest20-04: expired events left others unknown on a slow uplink (partly open)
+# fixtest20-04: expired events left others unknown on a slow uplink
 
 **Found by** an independent test of the clients, by a model. With two honest servers behind 20 to 28 kB/s, and 60 or 100 expired events before about 3,000 to 3,900 others,
 749 to 2,002 of those were `Unknown` in 9 of 10 runs. At these rates it was a regression from [fixtest15-02](fixtest15-02-bulk-expiry-round-trips.md).
@@ -12,10 +12,7 @@ Without these two conditions, each of `f` liars could postpone the copies and sa
 **Rerun.** Every event is `Saved` or `Expired` after 21 to 24 s, in 12 of 12 runs at 12 to 28 kB/s with 1 to 200 expired events.
 4,000 expired events still take 24 s with a round trip of 2 s, and 6 s with 0.6 s.
 
-**Open.** If at least half of a request has expired, the copies include the unexpired events. With 400 expired events before 3,200 at 24 kB/s, those 400 and about 1,260 others were `Unknown` in 2 of 2 runs.
-A fix needs attempts that carry only expired events, and was not tried.
+**Remainder.** If at least half of a request had expired, the copies still included the unexpired events. Further witnesses now get only the IDs, and an expired event counts as progress
+once a certificate has reached its expiry position, which replaces both conditions ([the independent test](../client-failover-test.md)).
 
-**Tests.** `client_faults::a_minority_of_expired_events_causes_no_copies_of_unexpired_ones` and `attempt::tests::a_series_makes_progress_if_only_an_expired_minority_is_open`.
-`client_faults::a_majority_of_expired_events_causes_no_copies_of_unexpired_ones` is expected to fail.
-
-**Cost.** To postpone the copies, a liar must save just over half of each request instead of all of it.
+**Tests.** `client_policy::a_minority_of_expired_events_causes_no_copies`, and its twin for a majority.

@@ -16,8 +16,10 @@ export const POLL_TIMEOUT_MS = 3000;
 export const RETRY_DELAY_MS = 250;
 /** The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission. */
 export const MAX_RETRY_DELAY_MS = 2000;
-/** The size of the first page and of a bulk request. It takes 8 s at 64 kbit/s, and a server allows 10 s for a request's body. */
+/** The size of the first page. */
 export const INITIAL_TRANSFER_BYTES = 64 << 10;
+/** The size of a bulk request. Its upload takes 8.5 s on the minimum link, with the handshake. The first hedge is due after 10 s, which is also a server's limit on a request's body. */
+export const BULK_BYTES = 48 << 10;
 
 /** Returns the delay before the next request to a server whose last `failureCount` requests have failed, the last with `error`. */
 export function computeRetryDelay(error: unknown, failureCount = 1): number {

@@ -8,7 +8,7 @@ import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Entry, PROOF, type Verdict } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES } from "./http.js";
 import { verifyLeaves } from "./merkle.js";
-import { HEDGE_DELAY_MS } from "./policy.js";
+import { HEDGE_DELAY_MS, POLL_TIMEOUT_MS } from "./policy.js";
 import type { PositionTracker } from "./position.js";
 import { findValue } from "./reads.js";
 import type { ServerList } from "./servers.js";
@@ -98,7 +98,13 @@ export class MatchReader {
     if (!Number.isSafeInteger(limit) || limit < 1) throw new RangeError(`limit is ${describeValue(limit)}; expected a positive integer`);
     if (account !== undefined) defineHex(32).parse(account, "account");
     let matches = await this.fetchPage({ ...query, limit });
+    let rotationTime: number | undefined;
     while (!matches.isComplete && matches.entries.length < limit) {
+      // A liar's short pages arrive before any hedge, so the servers take turns.
+      if (performance.now() >= (rotationTime ??= performance.now() + POLL_TIMEOUT_MS)) {
+        this.servers.demoteServer(this.servers.urls[0]!);
+        rotationTime = undefined;
+      }
       const page = await this.fetchPage({ ...query, from: matches.next, limit: limit - matches.entries.length, isWaiting: false });
       matches = { ...page, entries: matches.entries.concat(page.entries) };
     }

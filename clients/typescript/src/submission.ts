@@ -7,7 +7,7 @@ import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
 import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
 import { MAX_JSON_BYTES, parseReply, type RequestOptions } from "./http.js";
-import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, INITIAL_TRANSFER_BYTES, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
+import { ATTEMPT_TIMEOUT_MS, BULK_BYTES, computeRetryDelay, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { runSteps, timeSlicer } from "./steps.js";
@@ -16,6 +16,10 @@ import { verifyAbsenceStatement } from "./verify.js";
 
 /** The server's limit on the event IDs of one statement of absence. */
 const MAX_ABSENCE_ID_COUNT = 64;
+/** The limit on the open requests for statements of absence to one server. */
+const MAX_OPEN_STATEMENT_COUNT = 8;
+/** A larger event takes the bulk form. JSON has better error messages, but doubles the body, and its receipt repeats it. */
+const MAX_JSON_EVENT_BYTES = 1024;
 /** The bytes that one event can add to a bulk reply: a frame with a certificate and an audit path. */
 const MAX_OUTCOME_BYTES = 4 << 10;
 /** The limit on each hedge after `f + 1` servers have the event, because each server may propose a duplicate. */
@@ -52,6 +56,15 @@ interface EventProgress extends IdentifiedEvent {
   error?: Error;
 }
 
+/** The state of the requests to one server. */
+interface Attempt {
+  url: string;
+  /** The size that this server has been measured to receive within half an attempt timeout. */
+  measuredBytes: number;
+}
+
+const sumBytes = (events: IdentifiedEvent[]) => events.reduce((sum, { event }) => sum + countEventBytes(event), 0);
+
 export class Submission {
   private readonly controller = createSharedController();
   private readonly signal = this.controller.signal;
@@ -67,6 +80,8 @@ export class Submission {
   /** Resolves when the check of the latest unverified receipt has ended. */
   private receiptCheck?: Promise<unknown>;
   private onUpload?: () => void;
+  /** When a server had first received a whole bulk request. */
+  private uploadTime?: number;
 
   constructor(
     private readonly federation: Federation,
@@ -77,7 +92,7 @@ export class Submission {
 
   /** Returns whether `event` fits the request. */
   canAddEvent(event: SignedEvent): boolean {
-    return this.byteCount + countEventBytes(event) <= INITIAL_TRANSFER_BYTES;
+    return this.byteCount + countEventBytes(event) <= BULK_BYTES;
   }
 
   /** Adds a verified event before `start`, and returns its outcome. */
@@ -114,32 +129,43 @@ export class Submission {
 
   private async hedgeRequests(delayMs: number): Promise<void> {
     // Copies would starve a request that is still on a slow uplink.
-    const firstDelayMs = delayMs + Math.min(delayMs, this.byteCount / MIN_BYTES_PER_MS);
+    const uploadDelayMs = Math.min(delayMs, this.byteCount / MIN_BYTES_PER_MS);
     for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
       this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
-      await sleepFor(delayCount === 0 ? firstDelayMs : delayMs, this.signal);
+      await sleepFor(delayCount === 0 ? delayMs + uploadDelayMs : delayMs, this.signal);
+      const remainingMs = (this.uploadTime ?? -Infinity) + uploadDelayMs - performance.now();
+      if (delayCount === 0 && remainingMs > 0) await sleepFor(remainingMs, this.signal);
       // The client's own queue is no evidence of a slow server.
       await this.receiptCheck;
     }
   }
 
   private addServers(serverCount: number): void {
-    for (const url of this.unusedUrls.splice(0, serverCount)) void this.submitToServer(url);
+    const urls = this.unusedUrls.splice(0, serverCount);
+    urls.forEach((url) => this.activeUrls.add(url));
+    for (const url of urls) void this.submitToServer(url);
   }
 
   /** Repeats the request until the server's answers are final. Its first failure adds another server. */
   private async submitToServer(url: string): Promise<void> {
     const listEvents = () => [...this.openEvents.values()].filter(({ finalUrls }) => !finalUrls.has(url));
-    this.activeUrls.add(url);
+    const attempt = { url, measuredBytes: 0 };
+    // Events that another member has called expired need no upload, unless this server has saved them.
+    const expiredEvents = listEvents().filter(({ witnessScopes }) => witnessScopes.size > 0);
+    if (expiredEvents.length > MAX_ABSENCE_ID_COUNT) await this.recordExpiries(url, expiredEvents, false).catch(() => undefined);
     for (let failureCount = 0; !this.signal.aborted && listEvents().length > 0; ) {
-      const errors = await this.postEvents(url, listEvents());
+      const errors = await this.postEvents(attempt, listEvents());
       if (this.signal.aborted) return;
       const [error] = errors.values();
       if (error) {
         this.failedUrls.add(url);
         this.servers.demoteServer(url);
-        if (failureCount++ === 0) this.addServers(1);
+        const isFirstFailure = failureCount++ === 0;
+        const hasManyExpired = [...errors.values()].filter((other) => isRefusal(other) && other.status === 410).length > MAX_ABSENCE_ID_COUNT;
+        if (isFirstFailure && !hasManyExpired) this.addServers(1);
         await this.recordFailures(url, errors).catch(() => undefined);
+        // After this server's statements, the other witnesses need only the IDs.
+        if (isFirstFailure && hasManyExpired) this.addServers(Math.max(1, this.federation.maxFaultyCount + 1 - this.activeUrls.size));
       }
       const retryDelayMs = error ? computeRetryDelay(error, failureCount) : RETRY_DELAY_MS;
       // A request that the deadline interrupts would turn `refused` into `unknown`.
@@ -151,12 +177,17 @@ export class Submission {
     if (this.activeUrls.size === 0) this.controller.abort();
   }
 
-  /** Sends one request, records its receipts, and returns the error of each event that has failed. */
-  private async postEvents(url: string, events: EventProgress[]): Promise<Map<EventProgress, Error>> {
+  /** Sends one request with as many of `openEvents` as fit its share of the uplink. Records its receipts, and returns the error of each event that has failed. */
+  private async postEvents(attempt: Attempt, openEvents: EventProgress[]): Promise<Map<EventProgress, Error>> {
     const errors = new Map<EventProgress, Error>();
+    let remainingBytes = Math.max(attempt.measuredBytes, BULK_BYTES / this.activeUrls.size);
+    // Concurrent requests start with different events.
+    const events = openEvents
+      .sort((left, right) => left.unansweredRequestCount - right.unansweredRequestCount)
+      .filter(({ event }, index) => (remainingBytes -= countEventBytes(event)) >= 0 || index === 0);
     events.forEach((progress) => progress.unansweredRequestCount++);
     try {
-      await (events.length === 1 ? this.postJson(url, events[0]!) : this.postBulk(url, events, errors));
+      await (events.length === 1 && sumBytes(events) <= MAX_JSON_EVENT_BYTES ? this.postJson(attempt.url, events[0]!) : this.postBulk(attempt, events, errors));
     } catch (error) {
       for (const progress of events) if (!errors.has(progress)) errors.set(progress, error as Error);
     }
@@ -180,8 +211,8 @@ export class Submission {
     });
   }
 
-  private async postBulk(url: string, events: EventProgress[], errors: Map<EventProgress, Error>): Promise<void> {
-    const [{ federation, signal }, decoder] = [this, new FrameDecoder(events.length)];
+  private async postBulk(attempt: Attempt, events: EventProgress[], errors: Map<EventProgress, Error>): Promise<void> {
+    const [{ federation, signal }, { url }, decoder, startTime] = [this, attempt, new FrameDecoder(events.length), performance.now()];
     const recordFrame = async ({ state, eventIndexes, group, error }: Frame) => {
       if (error) eventIndexes.forEach((index) => errors.set(events[index]!, error));
       if (!group) return;
@@ -198,7 +229,9 @@ export class Submission {
     };
     const onHeaders = () => {
       if (!this.failedUrls.has(url)) this.servers.promoteServer(url);
-      this.onUpload?.();
+      this.uploadTime ??= performance.now();
+      attempt.measuredBytes = (sumBytes(events) * ATTEMPT_TIMEOUT_MS) / 2 / (performance.now() - startTime);
+      if (events.length >= this.openEvents.size) this.onUpload?.();
     };
     const [body, maxBytes] = [encodeEvents(events.map(({ event }) => event)), MAX_JSON_BYTES + MAX_OUTCOME_BYTES * events.length];
     await this.sendPost(url, "application/vnd.rampart.events.v1", { body, maxBytes, onHeaders, onBodyProgress }).finally(() => frameChecks);
@@ -237,15 +270,22 @@ export class Submission {
       if (error.status === 410) expiredEvents.push(progress);
       if ([400, 401, 403, 413].includes(error.status)) progress.finalUrls.add(url);
     }
-    if (expiredEvents.length === 0) return;
+    if (expiredEvents.length > 0) await this.recordExpiries(url, expiredEvents, true);
+  }
+
+  /** Requests the statements of one server for `events`. Throws if a request fails. */
+  private async recordExpiries(url: string, events: EventProgress[], isUploaded: boolean): Promise<void> {
     const { certificate } = await fetchCheckpoint(this.servers, url, this.signal);
     await this.positionTracker.checkCommittee(url, certificate, this.signal);
     await timeSlicer.runSteps(this.positionTracker.recordCertificate(certificate), this.signal);
-    while (expiredEvents.length > 0) await this.recordExpiry(url, expiredEvents.splice(0, MAX_ABSENCE_ID_COUNT));
+    const requestStatements = async () => {
+      while (events.length > 0) await this.recordExpiry(url, events.splice(0, MAX_ABSENCE_ID_COUNT), isUploaded);
+    };
+    await Promise.all(Array.from({ length: MAX_OPEN_STATEMENT_COUNT }, requestStatements));
   }
 
   /** Counts the signer of the server's statement as a witness of those `events` whose expiry position it covers. */
-  private async recordExpiry(url: string, events: EventProgress[]): Promise<void> {
+  private async recordExpiry(url: string, events: EventProgress[], isUploaded: boolean): Promise<void> {
     const [{ federation, positionTracker, signal }, ids] = [this, events.map(({ id }) => id)];
     const from = Math.max(1, Math.min(...events.map(({ event }) => event.expiry_position)) - federation.genesis.parameters.replay_window);
     const formatScope = (epoch: number) => `${epoch}/${federation.configurationNumber}`;
@@ -259,9 +299,10 @@ export class Submission {
     const statement = await timeSlicer.runStep(verifyStatement, signal).catch(() => undefined);
     const knownScope = formatScope(positionTracker.getKnownEpoch());
     for (const progress of events) {
-      progress.finalUrls.add(url);
+      if (isUploaded) progress.finalUrls.add(url);
       // Retired members can sign statements, so a certificate must reach the expiry too.
       if (!statement || Math.min(statement.logSize, positionTracker.getKnownPosition()) < progress.event.expiry_position) continue;
+      progress.finalUrls.add(url);
       const witnessCount = [...progress.witnessScopes.set(statement.serverIndex, statement.scope).values()].filter((other) => other === knownScope).length;
       if (witnessCount > federation.maxFaultyCount) this.finishEvent(progress, { outcome: "expired" });
     }

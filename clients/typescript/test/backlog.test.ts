@@ -45,14 +45,14 @@ test("a submission times out behind queued computations, and sends no request", 
   assert.equal(request.mock.callCount(), 0);
 });
 
-test("queued submissions share requests of up to 64 KiB", TEST_OPTIONS, async (context) => {
+test("queued submissions share requests of up to 48 KiB", TEST_OPTIONS, async (context) => {
   const sizes: number[] = [];
   const url = await startHttpServer(context, ({ headers }, response) => sizes.push(Number(headers["content-length"])) && response.writeHead(403).end());
   const [client, account] = [new Client(federation, [url]), new Account()];
   const events = Array.from({ length: 70 }, () => account.signEvent(federation, { kind: "vote", body: new Uint8Array(908), expiryPosition: 1 }));
   const results = await Promise.all(events.map((vote) => client.submitEvent(vote, LONG_TIMEOUT)));
   assert.ok(results.every(({ outcome }) => outcome === "refused"));
-  assert.deepEqual(new Set(sizes), new Set([64 << 10, 6 << 10]));
+  assert.deepEqual(new Set(sizes), new Set([48 << 10, 22 << 10]));
 });
 
 test("a submission asks no further server until its queued receipt proves invalid", TEST_OPTIONS, async (context) => {

@@ -47,9 +47,9 @@ test("names whose lookups fill the resolver's threads do not block names that ha
 });
 
 test("a lookup does not count toward the reply timeout", TEST_OPTIONS, async (context) => {
-  const client = await createClient(context, ["slow"]);
+  const url = await startHttpServer(context, (_, response) => response.end());
   installResolver(context, () => sleep(6000));
-  await assert.doesNotReject(signVote(client));
+  await assert.doesNotReject(sendRequest(url.replace("127.0.0.1", "slow.test"), { signal: context.signal, replyTimeoutMs: 5000 }));
 });
 
 test("a name that no longer exists loses its last addresses", TEST_OPTIONS, async (context) => {

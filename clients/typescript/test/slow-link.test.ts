@@ -83,8 +83,8 @@ test("a feed of the largest entries fits its pages to a link that all servers sh
 });
 
 test("a feed of the largest entries from 9 servers gets a ninth of a link at the minimum rate", TEST_OPTIONS, async (context) => {
-  // The budget holds 9 checkpoints, and 9 copies of 4 entries with their proofs.
-  const entryCount = await readOverSharedLink(context, 9, 110, 9 + 9 * 4 * 17);
+  // 1 KiB in 114 ms is 72 kbit/s. The budget holds 9 checkpoints, and 9 copies of 4 entries with their proofs.
+  const entryCount = await readOverSharedLink(context, 9, 114, 9 + 9 * 4 * 17);
   assert.ok(entryCount >= 4, `${entryCount} entries have arrived`);
 });
 

@@ -156,9 +156,11 @@ impl FederationClient {
     /// Submits any number of events and returns their outcomes in the same order. The order of
     /// their positions may differ. The timeouts apply to each request-sized part.
     pub async fn submit_bulk(&self, events: &[Event]) -> Vec<SubmitOutcome> {
-        let submissions: Vec<_> = split_requests(events)
+        let parts = split_requests(events);
+        let concurrent_count = parts.len().min(MAX_CONCURRENT_REQUEST_COUNT);
+        let submissions: Vec<_> = parts
             .into_iter()
-            .map(|part| Submission::new(self, part).run())
+            .map(|part| Submission::new(self, part, concurrent_count).run())
             .collect();
         futures::stream::iter(submissions).buffered(MAX_CONCURRENT_REQUEST_COUNT).concat().await
     }

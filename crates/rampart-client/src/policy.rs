@@ -18,9 +18,11 @@ pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// The size of the first page and of the first bulk request. It takes 8 s at 64 kbit/s, and a
-/// server allows 10 s for a request's body.
+/// The size of the first page.
 pub(crate) const INITIAL_TRANSFER_BYTES: usize = 64 << 10;
+/// The size of the first bulk request. Its upload takes 8.5 s on the minimum link, with the handshake.
+/// The first hedge is due after 10 s, which is also a server's limit on a request's body.
+pub(crate) const INITIAL_BULK_BYTES: usize = 48 << 10;
 
 /// Returns the time that `byte_count` bytes take at the minimum rate.
 pub(crate) fn compute_transfer_time(byte_count: usize) -> Duration {

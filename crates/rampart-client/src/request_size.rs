@@ -1,16 +1,16 @@
 //! Fits bulk requests to the client's uplink.
 
-use crate::policy::INITIAL_TRANSFER_BYTES;
+use crate::policy::INITIAL_BULK_BYTES;
 use rampart_types::api::MAX_BULK_REQUEST_BYTES;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Up to this submit timeout, a second request may not fit, so `INITIAL_TRANSFER_BYTES` is no limit.
+/// Up to this submit timeout, a second request may not fit, so `INITIAL_BULK_BYTES` is no limit.
 const SHORT_SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const SHRINK_FACTOR: usize = 8;
 /// The size from which the client's uplink is a plausible cause of a late reply.
-const LARGE_REQUEST_BYTES: usize = INITIAL_TRANSFER_BYTES / SHRINK_FACTOR;
+const LARGE_REQUEST_BYTES: usize = INITIAL_BULK_BYTES / SHRINK_FACTOR;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
 pub(crate) struct RequestSize {
@@ -20,7 +20,7 @@ pub(crate) struct RequestSize {
 
 impl RequestSize {
     pub fn new() -> Self {
-        Self { max_bytes: INITIAL_TRANSFER_BYTES.into(), is_measured: false.into() }
+        Self { max_bytes: INITIAL_BULK_BYTES.into(), is_measured: false.into() }
     }
 
     /// Returns the limit of each of `request_count` requests that share the uplink.
@@ -29,6 +29,11 @@ impl RequestSize {
             return MAX_BULK_REQUEST_BYTES;
         }
         self.max_bytes.load(Relaxed) / request_count
+    }
+
+    /// Forgets a measured size above the initial one, because the uplink may have become slower.
+    pub fn limit_to_initial_size(&self) {
+        self.max_bytes.fetch_min(INITIAL_BULK_BYTES, Relaxed);
     }
 
     /// Starts to time a request of `byte_count` bytes, which should take under `target_duration`.

@@ -1,6 +1,6 @@
 //! Verified reads of the entries that match a filter.
 
-use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES};
+use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES, POLL_TIMEOUT};
 use crate::transport::MAX_PAGE_BYTES;
 use crate::withheld::StubSenders;
 use crate::{ClientError, ErrorCause, FederationClient, ServerClient};
@@ -10,6 +10,7 @@ use rampart_types::api::{
 use rampart_types::{Checkpoint, Entry, Position};
 use serde_json::{Value, json};
 use std::{sync::Mutex, time::Duration};
+use tokio::time::Instant;
 
 /// A page takes 4 s at 512 kbit/s, and holds over 1,000 votes.
 const PAGE_BYTES: usize = 4 * INITIAL_TRANSFER_BYTES;
@@ -124,7 +125,13 @@ impl FederationClient {
     /// cursor through any number of pages, with failover.
     pub async fn fetch_entries(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
         let mut matches = self.fetch_match_page(query).await?;
+        let mut rotation_time = None;
         while !matches.is_complete && matches.entries.len() < query.limit {
+            // A liar's short pages arrive before any hedge, so the servers take turns.
+            rotation_time.get_or_insert(Instant::now() + POLL_TIMEOUT);
+            if rotation_time.take_if(|time| *time <= Instant::now()).is_some() {
+                self.prefer_server(self.get_preferred_index() + 1);
+            }
             let (from, limit) = (Some(matches.next), query.limit - matches.entries.len());
             let query = EntryQuery { from, limit, is_waiting: false, ..query.clone() };
             let page = self.fetch_match_page(&query).await?;

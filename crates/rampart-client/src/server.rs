@@ -216,7 +216,7 @@ impl ServerClient {
         let encodings: Vec<&[u8]> = events.iter().map(|event| &event.as_bytes()[..]).collect();
         let request = self.build_submission(BULK_EVENTS_MEDIA_TYPE, encodings.concat(), wait);
         let (label, response) = self.send_request(request, wait).await?;
-        Ok(BulkReply::new(self.clone(), label, response, events.len()))
+        Ok(BulkReply::new(self.clone(), label, response, events.len(), wait))
     }
 
     /// Opens the stream of entries from position `from`: history, then live.

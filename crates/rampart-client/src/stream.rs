@@ -1,6 +1,9 @@
 //! Replies that arrive in parts: bulk frames and server-sent events.
 
-use crate::transport::{MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, parse_json, read_chunk};
+use crate::policy::compute_transfer_time;
+use crate::transport::{
+    MAX_REPLY_BYTES, MAX_SMALL_REPLY_BYTES, MAX_TIMEOUT, parse_json, read_chunk,
+};
 use crate::{ClientError, ErrorCause, RefusedReply, ServerClient};
 use bytes::BytesMut;
 use rampart_types::api::{
@@ -25,6 +28,9 @@ pub struct BulkReply {
     buffer: BytesMut,
     has_outcome: Vec<bool>,
     remaining_count: usize,
+    /// The end of the request's `wait`, until which the server may be silent.
+    wait_end_time: Instant,
+    received_byte_count: usize,
 }
 
 impl BulkReply {
@@ -33,9 +39,19 @@ impl BulkReply {
         label: Label,
         response: Response,
         event_count: usize,
+        wait: Duration,
     ) -> Self {
         let (buffer, has_outcome) = (BytesMut::new(), vec![false; event_count]);
-        Self { label, server, response, buffer, has_outcome, remaining_count: event_count }
+        Self {
+            label,
+            server,
+            response,
+            buffer,
+            has_outcome,
+            remaining_count: event_count,
+            wait_end_time: Instant::now() + wait.min(MAX_TIMEOUT),
+            received_byte_count: 0,
+        }
     }
 
     /// Returns the next frame, or `None` once every event has an outcome.
@@ -55,8 +71,14 @@ impl BulkReply {
                 return Ok(Some(frame));
             }
             let max_bytes = MAX_SMALL_REPLY_BYTES + MAX_OUTCOME_BYTES * self.remaining_count;
+            let rate_time = self.wait_end_time + compute_transfer_time(self.received_byte_count);
+            let due_time = Instant::now().clamp(self.wait_end_time, rate_time);
+            let previous_length = self.buffer.len();
             // Reading to the end of the body returns an HTTP/1 connection to the pool.
-            if !read_chunk(&mut self.response, &mut self.buffer, max_bytes).await? {
+            let read = read_chunk(&mut self.response, &mut self.buffer, max_bytes);
+            let result = timeout_at(due_time + self.server.reply_timeout, read).await;
+            self.received_byte_count += self.buffer.len() - previous_length;
+            if !result.unwrap_or(Err(ErrorCause::Timeout))? {
                 return match self.remaining_count {
                     0 => Ok(None),
                     count => Err(ErrorCause::Transport(format!("{count} events have no outcome"))),

@@ -1,6 +1,8 @@
 //! The failover and retries of one request's events.
 
-use crate::attempt::Attempt;
+mod expiry;
+
+use crate::attempt::{Attempt, AttemptKind, Step};
 use crate::policy::{MIN_RETRY_DELAY, compute_backoff, compute_transfer_time};
 use crate::{ClientError, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -101,11 +103,22 @@ struct EventProgress {
     unanswered_attempt_count: usize,
     /// The indexes in the client's list of the servers whose refusal will not change.
     refusing_servers: BTreeSet<usize>,
+    /// The indexes of the servers with an open request for a statement of absence.
+    pending_witnesses: BTreeSet<usize>,
+    /// Whether `f` further servers have been asked for a statement without an upload.
+    has_concurrent_witnesses: bool,
     /// The epochs, configurations and indexes of the members that have signed the event's expiry.
     expiry_witnesses: BTreeSet<((Epoch, ConfigurationNumber), ServerIndex)>,
 }
 
 impl EventProgress {
+    /// Returns whether a further request to that server could change the outcome.
+    fn needs_server(&self, server_index: usize) -> bool {
+        self.outcome.is_none()
+            && !self.refusing_servers.contains(&server_index)
+            && !self.pending_witnesses.contains(&server_index)
+    }
+
     fn finish_without_receipt(&mut self) {
         let refusal = self.last_refusal.clone();
         self.outcome.get_or_insert(match self.unanswered_attempt_count {
@@ -120,14 +133,17 @@ impl EventProgress {
 /// It starts with one server, and replaces a server that fails at once. After each `hedge_delay`
 /// it adds `f` concurrent attempts and keeps the earlier ones open, so `f` faulty servers cost one
 /// such delay in all. Copies would starve a request that is still on a slow uplink, so the first
-/// delay includes the upload at the minimum rate, up to another `hedge_delay`.
+/// delay includes `upload_delay`, and lasts at least that long after the upload.
 pub(crate) struct Submission<'a> {
     client: &'a FederationClient,
     events: &'a [Event],
     progress: Vec<EventProgress>,
     retry_delay: Duration,
     hedge_delay: Duration,
-    upload_time: Duration,
+    /// The time of the upload at the minimum rate, up to `hedge_delay`.
+    upload_delay: Duration,
+    /// The submissions of one call that share the uplink, including this one.
+    concurrent_count: usize,
     max_attempt_count: usize,
     /// The servers with an attempt in flight.
     active_servers: BTreeSet<usize>,
@@ -139,23 +155,27 @@ pub(crate) struct Submission<'a> {
 }
 
 impl<'a> Submission<'a> {
-    pub fn new(client: &'a FederationClient, events: &'a [Event]) -> Self {
+    pub fn new(client: &'a FederationClient, events: &'a [Event], concurrent_count: usize) -> Self {
         let progress = EventProgress {
             outcome: None,
             last_refusal: Refusal { code: None, message: "no reply before the timeout".into() },
             unanswered_attempt_count: 0,
             refusing_servers: BTreeSet::new(),
+            pending_witnesses: BTreeSet::new(),
+            has_concurrent_witnesses: false,
             expiry_witnesses: BTreeSet::new(),
         };
         let config = client.retry_config;
         let byte_count: usize = events.iter().map(|event| event.as_bytes().len()).sum();
+        let hedge_delay = config.attempt_timeout.min(config.submit_timeout / 3);
         Self {
             client,
             events,
             progress: vec![progress; events.len()],
             retry_delay: Duration::ZERO,
-            hedge_delay: config.attempt_timeout.min(config.submit_timeout / 3),
-            upload_time: compute_transfer_time(byte_count),
+            hedge_delay,
+            upload_delay: compute_transfer_time(byte_count).min(hedge_delay),
+            concurrent_count,
             max_attempt_count: 1,
             active_servers: BTreeSet::new(),
             queued_servers: VecDeque::new(),
@@ -176,20 +196,20 @@ impl<'a> Submission<'a> {
 
     async fn retry_until(&mut self, deadline: Instant) {
         let mut attempts = FuturesUnordered::new();
-        let first_delay = self.hedge_delay + self.upload_time.min(self.hedge_delay);
+        let first_delay = self.hedge_delay + self.upload_delay;
         let mut hedge_time = Instant::now() + first_delay;
         if self.client.is_stalled.load(Ordering::Relaxed) {
             self.raise_concurrency();
         }
         self.start_pass();
-        let mut has_attempt_ended = false;
+        let (mut has_attempt_ended, mut is_upload_awaited) = (false, true);
         loop {
             if let Err(error) = self.client.check_chain() {
                 let refusal = Refusal { code: None, message: error.to_string().into() };
                 return self.progress.iter_mut().for_each(|it| it.last_refusal = refusal.clone());
             }
             while let Some(attempt) = self.start_attempt(deadline) {
-                attempts.push(attempt.read_next_frame(self.client));
+                attempts.push(attempt.run_next_step(self.client));
             }
             if self.queued_servers.is_empty() && (has_attempt_ended || attempts.is_empty()) {
                 self.end_pass();
@@ -206,34 +226,41 @@ impl<'a> Submission<'a> {
                 sleep_until(wake_time).await;
             } else if let Ok(Some((attempt, result))) = timeout_at(wake_time, attempts.next()).await
             {
-                let is_open = result.and_then(|frame| match frame {
-                    Some(frame) => self.record_frame(&attempt, frame).map(|()| true),
-                    None => {
-                        self.handle_refusal(&attempt, &attempt.event_indexes, ErrorCode::Expired);
-                        Ok(false)
-                    }
+                let is_uploaded = matches!(result, Ok(Step::Uploaded));
+                let is_open = result.and_then(|step| match step {
+                    Step::Uploaded => Ok(true),
+                    Step::Frame(frame) => self.record_frame(&attempt, frame).map(|()| true),
+                    Step::Ended => Ok(false),
                 });
                 if let Err(error) = &is_open {
                     self.record_error(&attempt, error);
                 }
                 // Copies would slow a series of requests that makes progress on a slow uplink.
-                let open_indexes = (attempt.event_indexes.iter())
-                    .filter(|index| self.progress[**index].outcome.is_none());
-                if attempt.has_made_progress(open_indexes.count()) {
-                    let last_time = deadline - self.hedge_delay;
-                    hedge_time = hedge_time.max(last_time.min(Instant::now() + first_delay));
+                let mut delay = Duration::ZERO;
+                if is_uploaded && std::mem::take(&mut is_upload_awaited) {
+                    delay = self.upload_delay;
+                } else if self.has_made_progress(&attempt) {
+                    (delay, is_upload_awaited) = (first_delay, true);
+                }
+                hedge_time =
+                    hedge_time.max((deadline - self.hedge_delay).min(Instant::now() + delay));
+                if matches!(is_open, Ok(false)) {
+                    let requests = self.handle_expiry(&attempt);
+                    attempts.extend(requests.into_iter().map(|it| it.run_next_step(self.client)));
                 }
                 // An account's quota may refuse one request of a series, and admit the next.
                 let is_overloaded =
                     |error: &ClientError| error.get_code() == Some(ErrorCode::Overloaded);
                 if matches!(is_open, Ok(true)) {
-                    attempts.push(attempt.read_next_frame(self.client));
+                    attempts.push(attempt.run_next_step(self.client));
+                } else if matches!(attempt.kind, AttemptKind::Statements { .. }) {
+                    has_attempt_ended = true;
                 } else if is_open.as_ref().err().is_none_or(is_overloaded)
                     && Instant::now() < deadline
                     && let Some(attempt) =
                         self.build_attempt(attempt.server_index, attempt.deferred_indexes, deadline)
                 {
-                    attempts.push(attempt.read_next_frame(self.client));
+                    attempts.push(attempt.run_next_step(self.client));
                 } else {
                     self.end_attempt(attempt.server_index);
                     has_attempt_ended = true;
@@ -248,6 +275,7 @@ impl<'a> Submission<'a> {
             }
             let now = Instant::now();
             if now >= hedge_time {
+                self.client.request_size.limit_to_initial_size();
                 self.raise_concurrency();
                 hedge_time = now + self.hedge_delay;
             }
@@ -273,7 +301,11 @@ impl<'a> Submission<'a> {
         self.next_pass_time.get_or_insert(Instant::now() + self.retry_delay);
         if self.active_servers.is_empty() {
             let is_last_pass = self.pass_count >= self.client.retry_config.max_refused_pass_count;
-            self.finish_events(|event| is_last_pass && event.unanswered_attempt_count == 0);
+            self.finish_events(|event| {
+                is_last_pass
+                    && event.unanswered_attempt_count == 0
+                    && event.pending_witnesses.is_empty()
+            });
         }
     }
 
@@ -304,17 +336,15 @@ impl<'a> Submission<'a> {
         mut indexes: Vec<usize>,
         deadline: Instant,
     ) -> Option<Attempt> {
-        indexes.retain(|index| {
-            let event = &self.progress[*index];
-            event.outcome.is_none() && !event.refusing_servers.contains(&server_index)
-        });
+        indexes.retain(|index| self.progress[*index].needs_server(server_index));
         if indexes.is_empty() {
             return None;
         }
         // Concurrent attempts then send different events first.
         indexes.sort_by_key(|index| self.progress[*index].unanswered_attempt_count);
         let events = indexes.iter().map(|index| &self.events[*index]);
-        let request_count = self.max_attempt_count.min(self.client.servers.len());
+        let request_count =
+            self.concurrent_count * self.max_attempt_count.min(self.client.servers.len());
         let max_bytes = self
             .client
             .request_size
@@ -328,7 +358,13 @@ impl<'a> Submission<'a> {
         let wait = (deadline - Instant::now())
             .min(self.client.retry_config.attempt_timeout)
             .min(Duration::from_millis(MAX_WAIT_MS));
-        Some(Attempt::new(server_index, indexes, events, deferred_indexes, wait))
+        Some(Attempt::new(
+            server_index,
+            indexes,
+            events,
+            deferred_indexes,
+            AttemptKind::Upload(wait),
+        ))
     }
 
     /// Ends an attempt that has left events without an outcome.
@@ -374,11 +410,6 @@ impl<'a> Submission<'a> {
                 let refusal = Refusal { code: Some(code), message: message.into() };
                 self.record_refusal(&indexes, &refusal, true);
                 self.handle_refusal(attempt, &indexes, code);
-                // Each of the `f + 1` witnesses can take many round trips, so they are asked concurrently.
-                if attempt.needs_concurrent_witnesses() {
-                    self.max_attempt_count =
-                        self.max_attempt_count.max(self.client.get_weak_quorum());
-                }
             }
             BulkOutcomes::Unknown { .. } => {
                 let message = format!("{url} ({state}): still pending when the wait timed out");
@@ -424,7 +455,7 @@ impl<'a> Submission<'a> {
                 progress.refusing_servers.clear();
             }
             if code == ErrorCode::Expired {
-                // Witnesses exist only at the end of a reply. Without one, the next pass asks again.
+                // Only requests for statements have witnesses. Without one, the next pass asks again.
                 let Some(&(epoch, witness)) = attempt.expiry_witnesses.get(&event.get_id()) else {
                     continue;
                 };
@@ -463,7 +494,7 @@ impl Drop for Submission<'_> {
             let has_used_few_servers =
                 self.max_attempt_count < self.client.get_weak_quorum().max(2);
             self.client.is_stalled.store(
-                has_used_few_servers || self.upload_time < self.hedge_delay,
+                has_used_few_servers || self.upload_delay < self.hedge_delay,
                 Ordering::Relaxed,
             );
             if let Some(untried_index) = self.queued_servers.front() {

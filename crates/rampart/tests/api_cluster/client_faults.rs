@@ -3,7 +3,7 @@
 //! Most clients here have no reply timeout, so a test passes only if the client does not wait for one.
 
 use crate::mock_server::{
-    build_reply, start_frozen_server, start_mock_server, start_streaming_server,
+    build_reply, relay_request, start_frozen_server, start_mock_server, start_streaming_server,
 };
 use crate::support::command::{RunningCommand, run_rampart};
 use crate::{TIMEOUT, TestCluster, get_saved_entry};
@@ -32,12 +32,12 @@ use tokio::time::timeout;
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 
-fn connect_server(url: &str, reply_timeout: Duration) -> ServerClient {
+pub fn connect_server(url: &str, reply_timeout: Duration) -> ServerClient {
     ServerClient::with_config(url, &TransportConfig { reply_timeout, ..Default::default() })
         .unwrap()
 }
 
-fn connect_without_timeouts(
+pub fn connect_without_timeouts(
     cluster: &TestCluster,
     urls: &[String],
     attempt_timeout: Duration,
@@ -99,12 +99,10 @@ fn build_expiry_handler<F: Fn(&ServerSigner, &[EventId]) -> Option<AbsenceStatem
     let secrets = Home::new(cluster.get_home(signer_index)).read_secrets().unwrap();
     let signer = ServerSigner::new(&cluster.federation, &secrets).unwrap();
     let label = Label { committed_position: Position(9), day: Day(0), state: ServerState::Current };
-    let address = cluster.get_url(0).replace("http://", "");
+    let url = cluster.get_url(0);
     move |request| {
         if request.starts_with("GET /v1/checkpoint") {
-            let (mut stream, mut reply) = (TcpStream::connect(&address).ok()?, Vec::new());
-            write!(stream, "{request}\r\nHost: mock\r\nConnection: close\r\n\r\n").ok()?;
-            return stream.read_to_end(&mut reply).ok().and(Some(reply));
+            return relay_request(&url, request);
         }
         let Some(query) = request.strip_prefix("GET /v1/proofs/absence?ids=") else {
             return Some(build_expired_reply(event_count));
@@ -127,7 +125,7 @@ fn sign_absence(signer: &ServerSigner, ids: &[EventId]) -> Option<AbsenceStateme
 }
 
 /// Starts a cluster whose log has one event, which has `expiry_position` 1.
-async fn start_cluster_with_event(server_count: usize) -> (TestCluster, Event) {
+pub async fn start_cluster_with_event(server_count: usize) -> (TestCluster, Event) {
     let cluster = TestCluster::start(server_count, 1);
     let event = cluster.sign_event(u64::MAX, 1, b"");
     cluster.save_events(std::slice::from_ref(&event)).await;
@@ -387,7 +385,7 @@ fn submit_sends_a_large_signed_event_to_a_responsive_server_first() {
 
 /// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
 /// bytes in it.
-fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
+pub fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let (address, link) = (url.trim_start_matches("http://").to_owned(), link.clone());
@@ -577,11 +575,14 @@ async fn a_body_below_the_minimum_rate_times_out_although_it_is_never_silent() {
     assert_feed_times_out(&url).await;
 }
 
-/// Starts a server that sends `reply` at no more than 2,000 bytes per second.
+/// Starts a server that sends `reply` at the minimum rate of 1,000 bytes per second.
 fn start_trickling_server(reply: Vec<u8>) -> String {
     start_streaming_server(move |_, mut stream| {
-        reply.chunks(200).try_for_each(|chunk| {
-            thread::sleep(Duration::from_millis(100));
+        let start_time = Instant::now();
+        reply.chunks(50).zip(1..).try_for_each(|(chunk, chunk_count)| {
+            thread::sleep(
+                (Duration::from_millis(50) * chunk_count).saturating_sub(start_time.elapsed()),
+            );
             stream.write_all(chunk)
         })
     })
@@ -593,7 +594,7 @@ async fn a_slow_entry_arrives_in_a_feed_without_a_timeout() {
     cluster.save_events(&[cluster.sign_event(0, 1, &[0; 9000])]).await;
     let server = connect_server(&cluster.get_url(0), TIMEOUT);
     let page = server.get_page(Position(1), 1, Duration::ZERO).await.unwrap().body;
-    // Each reply takes over 4.5 s, against an inactivity timeout of 1 s.
+    // Each reply takes over 9 s, against an inactivity timeout of 1 s.
     let url = start_trickling_server(build_reply(200, "current", &encode(&page)));
     let (verifier, server) = (cluster.create_verifier(), connect_server(&url, 5 * SHORT_TIMEOUT));
     drop(cluster);
@@ -684,44 +685,11 @@ async fn a_long_submit_timeout_admits_a_distant_server_beside_a_near_one_without
     result.expect("the command submitted no event");
 }
 
-/// Submits `expired_count` expired events before 600 unexpired ones, which takes several requests.
-/// Returns the number of events in the first request to the second server.
-async fn count_events_sent_to_second_server(expired_count: u64) -> usize {
-    let (cluster, _) = start_cluster_with_event(4).await;
-    let events: Vec<_> = (0..expired_count + 600)
-        .map(|nonce| cluster.sign_event(nonce, if nonce < expired_count { 1 } else { 1000 }, b""))
-        .collect();
-    // The replies of the first server then depend on neither admission nor consensus.
-    cluster.save_events(&events[expired_count as usize..]).await;
-    cluster.wait_for_position(0, Position(601)).await;
-    let event_bytes = events[0].as_bytes().len();
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let urls = [cluster.get_url(0), format!("http://{}", listener.local_addr().unwrap())];
-    let (sender, content_length) = tokio::sync::oneshot::channel();
-    thread::spawn(move || {
-        sender.send(listener.incoming().find_map(|stream| read_content_length(&stream.unwrap())))
-    });
-    let client = connect_without_timeouts(&cluster, &urls, Duration::MAX);
-    tokio::spawn(async move { client.submit_bulk(&events).await });
-    timeout(TIMEOUT, content_length).await.unwrap().unwrap().unwrap() / event_bytes
-}
-
-fn read_content_length(stream: &TcpStream) -> Option<usize> {
+pub fn read_content_length(stream: &TcpStream) -> Option<usize> {
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
     lines
         .take_while(|line| !line.is_empty())
         .find_map(|line| line.strip_prefix("content-length: ")?.parse().ok())
-}
-
-#[tokio::test]
-async fn a_minority_of_expired_events_causes_no_copies_of_unexpired_ones() {
-    assert_eq!(count_events_sent_to_second_server(100).await, 100);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue fixtest20-04")]
-async fn a_majority_of_expired_events_causes_no_copies_of_unexpired_ones() {
-    assert_eq!(count_events_sent_to_second_server(400).await, 400, "known issue fixtest20-04");
 }
 
 #[tokio::test]
@@ -748,7 +716,10 @@ async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position()
     cluster.save_events(&cluster.sign_votes(0..200)).await;
     cluster.wait_for_position(0, Position(201)).await;
     // Each event has its own frame, and one statement covers 64 events.
-    for (event_count, log_size, expected_statement_count) in [(5, 2, 1), (5, 1, 1), (130, 2, 3)] {
+    // Above 64 events, the second server is also asked before the upload, when its log is too short.
+    for (event_count, log_size, expected_counts) in
+        [(5, 2, [1, 1]), (5, 1, [1, 1]), (130, 2, [3, 6])]
+    {
         let events: Vec<_> = (0..event_count)
             .zip([1, 2, 1, 100, 101].into_iter().cycle())
             .map(|(nonce, position)| cluster.sign_event(u64::from(nonce), position, b""))
@@ -789,7 +760,7 @@ async fn each_expired_frame_needs_a_statement_that_reaches_its_expiry_position()
         };
         let outcomes = cluster.connect_with_retries(&urls, config).submit_bulk(&events).await;
         let statement_counts = statement_counts.map(|count| count.load(Ordering::SeqCst));
-        assert_eq!(statement_counts, [expected_statement_count; 2]);
+        assert_eq!(statement_counts, expected_counts);
         assert_eq!(outcomes.len(), events.len());
         for (event, outcome) in events.iter().zip(outcomes) {
             let has_expired = event.get_header().expiry_position <= Position(log_size);
@@ -957,8 +928,8 @@ async fn liar_with_two_urls_cannot_prove_an_expiry_without_an_honest_reply() {
 #[tokio::test]
 async fn a_refusal_of_the_first_request_of_a_series_hides_neither_later_events_nor_its_code() {
     let cluster = TestCluster::start(1, 1);
-    // Three requests of four events each.
-    let events: Vec<_> = (0..12).map(|nonce| cluster.sign_event(nonce, 1, &[0; 16_000])).collect();
+    // Three requests of three events each.
+    let events: Vec<_> = (0..9).map(|nonce| cluster.sign_event(nonce, 1, &[0; 16_000])).collect();
     for (code, expected_count) in [(ErrorCode::Overloaded, 3), (ErrorCode::Unavailable, 1)] {
         let (sender, requests) = std::sync::mpsc::channel();
         let error = json!({ "code": code, "message": "" }).to_string();

@@ -2,6 +2,7 @@
 
 mod client;
 mod client_faults;
+mod client_policy;
 mod filters;
 mod http;
 mod http1;

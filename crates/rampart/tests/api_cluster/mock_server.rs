@@ -1,6 +1,7 @@
 //! HTTP servers with scripted replies.
 
-use std::io::{BufRead, BufReader, Write};
+use rampart_types::api::BINARY_ENTRIES_MEDIA_TYPE;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::{sync::Arc, thread};
 
@@ -39,6 +40,14 @@ pub fn start_streaming_server(
 /// Starts a server that accepts connections and never answers.
 pub fn start_frozen_server() -> String {
     start_mock_server(|_| None)
+}
+
+/// Returns the whole reply of the server at `url` to a request without a body. Pages are binary.
+pub fn relay_request(url: &str, request_line: &str) -> Option<Vec<u8>> {
+    let (mut stream, mut reply) = (TcpStream::connect(url.replace("http://", "")).ok()?, vec![]);
+    let headers = format!("Host: mock\r\nAccept: {BINARY_ENTRIES_MEDIA_TYPE}\r\nConnection: close");
+    write!(stream, "{request_line}\r\n{headers}\r\n\r\n").ok()?;
+    stream.read_to_end(&mut reply).ok().and(Some(reply))
 }
 
 /// Returns an HTTP reply with a valid label.
