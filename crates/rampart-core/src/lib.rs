@@ -12,6 +12,7 @@ pub mod ledger;
 pub mod link;
 mod machine;
 pub mod protocol;
+pub mod resume;
 mod share_collector;
 
 pub use machine::*;

@@ -22,7 +22,7 @@ mod mirror;
 
 pub use keyring::{HomeKeyring, MemberKeys};
 
-use crate::{Config, EpochState, RollbackDetector, data_owner, files};
+use crate::{Config, EpochState, RollbackDetector, data_owner, epoch_state, files};
 use anyhow::{Context as _, Result, ensure};
 use rampart_core::protocol::WalRecord;
 use rampart_migrate::ServerIdentity;
@@ -137,12 +137,12 @@ impl Home {
         if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
             return Ok(EpochState::default());
         }
-        parse_file(&path, |text| EpochState::parse_json(text, federation_id))
+        parse_file(&path, |text| epoch_state::parse_json(text, federation_id))
     }
 
     /// Replaces `epoch.json`.
     pub fn write_epoch_state(&self, federation_id: FederationId, state: EpochState) -> Result<()> {
-        write_file(&self.get_epoch_path(), state.format_json(federation_id)?)
+        write_file(&self.get_epoch_path(), epoch_state::format_json(state, federation_id)?)
     }
 
     /// Locks `data/`, and does what must precede every write to it.
@@ -229,7 +229,7 @@ impl Home {
         Ok(wal.get_epoch() > Some(storage.get_log_epoch())
             && wal.get_signing_state() == (Round(0), false)
             && !wal.records.iter().any(|record| matches!(record, WalRecord::Vertex { .. }))
-            && (!epoch_path.exists() || parse_file(&epoch_path, EpochState::parse_version)? == 1))
+            && (!epoch_path.exists() || parse_file(&epoch_path, epoch_state::parse_version)? == 1))
     }
 
     /// Replaces `genesis.json`.

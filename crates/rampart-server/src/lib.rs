@@ -30,12 +30,12 @@ mod version;
 
 pub use clock::read_clock;
 pub use config::*;
-pub use epoch_state::{EpochState, PlanSummary};
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
 pub use home::{Home, HomeKeyring, MemberKeys};
 pub use network::{PeerMismatch, PeerStatus};
 pub use prover::measure_chain_speed;
+pub use rampart_core::resume::{EpochState, PlanSummary};
 pub use rollback_detector::{Doubt, RollbackDetector, STAMP_FILE_NAME, Stamp};
 pub use server::run_server;
 pub use version::{BuildId, PEER_PROTOCOL_VERSION, get_version};

@@ -20,6 +20,7 @@ mod live_directory;
 mod log;
 mod overlay_disk;
 mod read_retries;
+mod resume_store;
 mod secret;
 mod segment;
 mod served_log;

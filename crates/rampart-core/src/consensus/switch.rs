@@ -9,12 +9,12 @@ use super::{
 };
 use crate::link::PeerMap;
 use crate::protocol::{
-    LedgerReport, LedgerRequest, MemberContext, PendingWrite, WalContents, WalRecord, WalWrite,
+    LedgerReport, LedgerRequest, MemberContext, PendingWrite, WalContents, WalWrite,
 };
 use crate::{Context, LinkEvent, Machine, Timestamp};
 use rampart_types::{
     CertifiedState, Checkpoint, ConfigurationNumber, DayCertificate, Digest, Epoch, Federation,
-    Round, ServerIndex, ServerSet, VerifiedEvent,
+    ServerIndex, ServerSet, VerifiedEvent,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -238,12 +238,10 @@ impl ConfigurationSwitch {
             self.has_confirmed_disk |= is_unsigned;
             self.is_disk_copy &= !is_unsigned;
             let is_recovering = wal.get_signing_state().1 && !is_unsigned;
-            let records = vec![
-                WalRecord::Epoch(self.federation.epoch.add_configuration(number)),
-                WalRecord::SigningState { floor: Round(0), is_recovering },
-            ];
-            *wal = WalContents { records: records.clone(), is_incomplete: false };
-            WalWrite { records, prune_round: Some(Round(u64::MAX)) }
+            let write =
+                WalWrite::start_dag(self.federation.epoch.add_configuration(number), is_recovering);
+            *wal = WalContents { records: write.records.clone(), is_incomplete: false };
+            write
         };
         (self.is_writing, self.has_records_written_ahead) = (true, false);
         self.outputs.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));

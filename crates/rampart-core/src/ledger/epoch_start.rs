@@ -100,6 +100,14 @@ impl EpochStart {
         self.log.get_executed_index()
     }
 
+    /// Returns the index of the last executed commit, if that is a final one after which other keys sign.
+    pub fn find_retiring_index(&self) -> Option<CommitIndex> {
+        let commit = self.log.executed_commits.back()?;
+        let next_digest = commit.control_state.get_configuration().committee_digest;
+        (commit.checkpoint.committee_digest != next_digest)
+            .then_some(commit.checkpoint.commit_index)
+    }
+
     /// Drops the replayed commits after the log of `planned`. Returns whether the checkpoint is
     /// `planned` afterwards, and otherwise changes nothing.
     pub fn shorten_to(&mut self, planned: Checkpoint) -> bool {
@@ -134,9 +142,12 @@ impl EpochStart {
         Ok(prefix.size == Position(0) || self.log.store.read_root(prefix.size)? == prefix.root)
     }
 
-    /// Makes the entries durable with `quorum`, the verified signature of the checkpoint.
+    /// Makes the entries durable with `quorum`, the verified signature of the checkpoint, or of that of
+    /// the commit at [`Self::find_retiring_index`].
     pub fn store_block(mut self, quorum: QuorumSignature) -> Result<(), StoreError> {
-        let certificate = CommitCertificate { checkpoint: self.checkpoint, quorum };
+        let commit_index = self.find_retiring_index().unwrap_or(self.checkpoint.commit_index);
+        let checkpoint = Checkpoint { commit_index, ..self.checkpoint };
+        let certificate = CommitCertificate { checkpoint, quorum };
         let state = CertifiedState { certificate, resume_state: self.resume_state };
         let mut block = CertifiedBlock { entries: Vec::new(), leaf_hashes: Vec::new(), state };
         let control_state = self

@@ -104,6 +104,16 @@ pub struct WalWrite {
     pub prune_round: Option<Round>,
 }
 
+impl WalWrite {
+    /// Returns the write that replaces all records with those of the empty DAG of `signed_epoch`,
+    /// after a switch (M8) or a resume (R6).
+    pub fn start_dag(signed_epoch: Epoch, is_recovering: bool) -> Self {
+        let signing_state = WalRecord::SigningState { floor: Round(0), is_recovering };
+        let records = vec![WalRecord::Epoch(signed_epoch), signing_state];
+        Self { records, prune_round: Some(Round(u64::MAX)) }
+    }
+}
+
 /// A group commit and the messages that wait for it.
 ///
 /// Signed messages leave consensus only inside this type, which makes persist-before-send

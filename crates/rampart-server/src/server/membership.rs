@@ -2,7 +2,7 @@
 
 use crate::{Home, HomeKeyring, PeerMismatch, ServerHandle, drivers::Drivers};
 use anyhow::Result;
-use rampart_core::ledger::Keyring;
+use rampart_core::{ledger::Keyring, resume::select_followed_epoch};
 use rampart_types::api::{ConfigurationsReply, Role};
 use rampart_types::{ConfigurationNumber, Digest, Epoch};
 use std::{sync::Arc, time::Duration};
@@ -61,14 +61,9 @@ pub(super) async fn wait_for_later_epoch(handle: &ServerHandle) -> Epoch {
             Some(PeerMismatch::Epoch(epoch)) => Some(epoch),
             _ => None,
         };
-        let mut epochs: Vec<_> =
-            handle.list_peers().into_iter().filter_map(|it| get_epoch(it.mismatch)).collect();
-        epochs.sort_unstable();
-        let epoch = epochs
-            .into_iter()
-            .nth_back(handle.get_configuration().get_committee().get_max_faulty());
-        if let Some(epoch) =
-            epoch.filter(|it| (handle.get_federation().epoch + 1..=Epoch::MAX).contains(it))
+        let epochs = handle.list_peers().into_iter().filter_map(|it| get_epoch(it.mismatch));
+        let committee = handle.get_configuration().get_committee();
+        if let Some(epoch) = select_followed_epoch(handle.get_federation().epoch, committee, epochs)
         {
             return epoch;
         }

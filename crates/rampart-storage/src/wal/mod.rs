@@ -99,10 +99,9 @@ impl Wal {
         epoch: Epoch,
         is_recovering: bool,
     ) -> Result<WalContents, StoreError> {
-        let signing_state = WalRecord::SigningState { floor: Round(0), is_recovering };
-        let records = vec![WalRecord::Epoch(epoch), signing_state];
-        self.write(&WalWrite { records: records.clone(), prune_round: Some(Round(u64::MAX)) })?;
-        Ok(WalContents { records, is_incomplete: false })
+        let write = WalWrite::start_dag(epoch, is_recovering);
+        self.write(&write)?;
+        Ok(WalContents { records: write.records, is_incomplete: false })
     }
 
     /// Atomically replaces the contents of the log.

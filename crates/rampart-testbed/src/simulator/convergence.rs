@@ -118,6 +118,7 @@ impl Simulation {
                 unprobed.filter(|server| self.submit_event(*server).is_none()).collect();
             self.run_for(step)?;
         };
+        self.checker.check_earlier_epochs()?;
         let views = servers.iter().filter_map(|server| self.get_view(server));
         Ok(RunSummary {
             duration: self.get_time(),

@@ -41,6 +41,13 @@ impl Simulation {
             return Ok(());
         }
         let process = self.open_storage_with_read_errors(server).map_err(|error| error.to_string());
+        // A crash has interrupted `finish`, which the operator must repeat.
+        if process
+            .as_ref()
+            .is_ok_and(|it| self.find_stored_epoch(server, it) > self.get_linked_epoch(server))
+        {
+            return Ok(());
+        }
         let process = match process.and_then(|storage| self.create_process(server, storage)) {
             Ok(process) => process,
             Err(error) => return self.handle_storage_error(server, error),
@@ -61,12 +68,36 @@ impl Simulation {
         let secret = Digest::compute_sha256(&[&self.keys.federation.id.0, &server.0.to_le_bytes()]);
         let accounts = AccountFile::default();
         let config = self.scenario.storage_config;
-        let federation = super::log_faults::scale_segments(&self.keys.federation, &config);
+        let mut federation = super::log_faults::scale_segments(&self.keys.federation, &config);
+        federation.epoch = self.get_epoch_state(server).epoch;
         open_storage(disk, &federation, accounts, &secret.0, server.0.into(), config)
     }
 
+    fn find_stored_epoch(&self, server: ServerIndex, storage: &Storage) -> rampart_types::Epoch {
+        match self.get_epoch_state(server).followed_epoch {
+            Some(_) => storage.get_log_epoch(),
+            None => storage.get_epoch(),
+        }
+    }
+
+    pub(super) fn create_keyring(&self, server: ServerIndex) -> Arc<SimulatedKeyring> {
+        Arc::new(SimulatedKeyring {
+            keys: self.keys.clone(),
+            server,
+            own_events: self.checker.own_events.clone(),
+            corrupt_dealing_bytes: self
+                .scenario
+                .member_changes
+                .as_ref()
+                .map_or(0, |it| it.count_corrupt_bytes(server)),
+        })
+    }
+
     fn create_process(&mut self, server: ServerIndex, storage: Storage) -> Result<Process, String> {
-        let Storage { wal, wal_contents, log_store, log_reader, maintenance } = storage;
+        let Storage { wal, mut wal_contents, log_store, log_reader, maintenance } = storage;
+        if self.get_epoch_state(server).followed_epoch.is_some() {
+            wal_contents = Default::default();
+        }
         let (scenario, state) = (&self.scenario, &self.servers[server.as_usize()]);
         let mut clock = Clock {
             started_at: self.get_time(),
@@ -134,19 +165,10 @@ impl Simulation {
         };
         let consensus = ConfigurationSwitch::new(setup, Box::new(create_machine), now);
         let consensus = MachineThread::new(Box::new(consensus));
-        let keyring = SimulatedKeyring {
-            keys: self.keys.clone(),
-            server,
-            own_events: self.checker.own_events.clone(),
-            corrupt_dealing_bytes: scenario
-                .member_changes
-                .as_ref()
-                .map_or(0, |it| it.count_corrupt_bytes(server)),
-        };
         let ledger = Ledger::new(
             context.clone(),
             LedgerConfig {
-                keyring: Some(Arc::new(keyring)),
+                keyring: Some(self.create_keyring(server)),
                 known_transitions: if scenario.member_changes.is_some() {
                     state.home_chain.clone()
                 } else {

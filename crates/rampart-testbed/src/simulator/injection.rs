@@ -6,6 +6,7 @@ use super::scenario::choose;
 use super::simulation::Action;
 use super::{CrashKind, Fault, FaultKind, LinkRule, PlantedBug, RuleId, Simulation};
 use crate::memory_disk::MemoryDisk;
+use rampart_core::resume::ResumeRecords;
 use rampart_types::{ServerIndex, ServerSet, crypto::Signer};
 use rand::RngExt;
 use std::sync::Arc;
@@ -306,6 +307,11 @@ impl Simulation {
     fn replace_disk(&mut self, server: ServerIndex, disk: MemoryDisk) {
         tracing::debug!(time = ?self.get_time(), %server, "replace disk");
         self.servers[server.as_usize()].disk = disk;
+        self.servers[server.as_usize()].resume_records.replace_with(|it| ResumeRecords {
+            epochs: it.epochs,
+            signed_plan: it.signed_plan.take(),
+            ..ResumeRecords::default()
+        });
         self.crash_server(server, CrashKind::Kill);
         self.set_disk_full(server, false);
     }

@@ -5,7 +5,7 @@ use super::scenario::create_random;
 use super::{PlantedBug, Scenario};
 use crate::byzantine::{EventSigner, LIAR_ACCOUNT_INDEX};
 use parking_lot::Mutex;
-use rampart_core::{Context, link::PeerMap};
+use rampart_core::{Context, link::PeerMap, resume::EpochState};
 use rampart_types::crypto::{
     AccountSigner, FederationVerifier, OperatorSecrets, ServerSecrets, ServerSigner, Signer,
     Verifier, deal_federation,
@@ -155,19 +155,23 @@ impl Keys {
 
     /// Returns the context of every server in configuration 0, in index order.
     pub fn create_contexts(&self) -> Vec<Context> {
-        let create_context = |server: ServerIndex| {
-            let (federation, verifier) = (self.federation.clone(), self.verifier.clone());
-            if !federation.committee.contains(server) {
-                return Context::for_non_member(federation, verifier);
-            }
-            let signer = self.create_signer(
-                &federation,
-                (server, server),
-                self.secrets.get(server.as_usize()),
-            );
-            Context { federation, own_index: server, signer, verifier }
-        };
-        (0..self.member_ids.len() as u16).map(ServerIndex).map(create_context).collect()
+        let servers = (0..self.member_ids.len() as u16).map(ServerIndex);
+        servers.map(|server| self.create_first_context(server, EpochState::default())).collect()
+    }
+
+    /// Returns the context of `server` in configuration 0, after the resumes of `epochs`.
+    pub fn create_first_context(&self, server: ServerIndex, epochs: EpochState) -> Context {
+        let (mut federation, mut verifier) = (self.federation.clone(), self.verifier.clone());
+        if epochs != EpochState::default() {
+            federation = Arc::new(epochs.apply_to(Federation::clone(&federation)));
+            verifier = create_verifier(self.model.as_ref(), federation.clone());
+        }
+        if !federation.committee.contains(server) {
+            return Context::for_non_member(federation, verifier);
+        }
+        let secrets = self.secrets.get(server.as_usize());
+        let signer = self.create_signer(&federation, (server, server), secrets);
+        Context { federation, own_index: server, signer, verifier }
     }
 
     /// Returns the context of `server` as the member `own_index` of `federation`.

@@ -72,11 +72,12 @@ impl ModelKeys {
     }
 
     fn compute_tag(&self, domain: Domain, message: &[u8]) -> [u8; 32] {
-        // Configuration 0 adds no bytes, so that each recorded seed keeps its coins.
-        let number = self.federation.configuration.number.0;
-        let is_bound = number > 0 && matches!(domain, Domain::Vertex | Domain::Coin);
-        let suffix: &[u8] = if is_bound { &number.to_le_bytes() } else { &[] };
-        Digest::compute_sha256(&[&self.secret[..16], &[domain as u8], message, suffix]).0
+        // Configuration 0 and epoch 0 add no bytes, so that each recorded seed keeps its coins.
+        let (number, epoch) = (self.federation.configuration.number.0, self.federation.epoch.0);
+        let is_bound = matches!(domain, Domain::Vertex | Domain::Coin);
+        let suffix: &[u8] = if is_bound && number > 0 { &number.to_le_bytes() } else { &[] };
+        let epoch: &[u8] = if is_bound && epoch > 0 { &epoch.to_le_bytes() } else { &[] };
+        Digest::compute_sha256(&[&self.secret[..16], &[domain as u8], message, suffix, epoch]).0
     }
 
     /// The founders' keys add no bytes, so that each recorded seed keeps its signatures.

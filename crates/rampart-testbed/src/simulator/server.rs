@@ -219,6 +219,10 @@ pub struct Server {
     pub backup: Option<(MemoryDisk, Round)>,
     /// The copy of the chain that outlasts the disk.
     pub home_chain: Vec<rampart_types::Transition>,
+    /// What the steps of resumes have stored beside the log.
+    pub resume_records: Rc<std::cell::RefCell<rampart_core::resume::ResumeRecords>>,
+    /// Earlier messages from and to this server are those of another epoch.
+    pub epoch_changed_at: Duration,
 }
 
 impl Server {
@@ -241,6 +245,8 @@ impl Server {
             power_lost_at: None,
             backup: None,
             home_chain: Vec::new(),
+            resume_records: Rc::default(),
+            epoch_changed_at: Duration::ZERO,
         }
     }
 }

@@ -227,7 +227,12 @@ impl Simulation {
             Action::UpdateLinks(server) => self.update_links(server),
             Action::SubmitNewEvent => self.submit_new_event(),
             Action::SubmitControlEvent => self.submit_control_event(),
-            Action::SubmitOwnRecords => self.submit_own_records(),
+            Action::SubmitOwnRecords => {
+                if self.checker.epochs.iter().any(|epoch| epoch.0 > 0) {
+                    self.follow_later_epochs()?;
+                }
+                self.submit_own_records()
+            }
             Action::Resubmit(event) => self.resubmit_event(event),
             Action::BeginFault(_) | Action::EndFault(..) if self.is_healed => {}
             Action::BeginFault(index) => self.begin_fault(index)?,

@@ -237,6 +237,10 @@ impl Simulation {
         // A power loss also destroys part of what the sender's kernel had queued.
         let power_lost_at = self.servers[sender.as_usize()].power_lost_at;
         if self.servers[recipient.as_usize()].process.is_none()
+            || self.get_linked_epoch(sender) != self.get_linked_epoch(recipient)
+            || [sender, recipient]
+                .iter()
+                .any(|it| sent_at < self.servers[it.as_usize()].epoch_changed_at)
             || power_lost_at.is_some_and(|time| sent_at <= time && self.random.random_bool(0.5))
         {
             return;
@@ -313,6 +317,7 @@ impl Simulation {
             };
             let is_connected = accepts_link(server, peer)
                 && accepts_link(peer, server)
+                && self.get_linked_epoch(server) == self.get_linked_epoch(peer)
                 && !self.network.is_disconnected(server, peer);
             self.set_link_state(server, peer, is_connected);
             self.set_link_state(peer, server, is_connected);

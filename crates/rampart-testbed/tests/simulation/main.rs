@@ -22,6 +22,7 @@ mod partial_batches;
 mod puppet;
 mod queues;
 mod restarts;
+mod resumes;
 mod returns_beside_liars;
 mod round_intervals;
 mod round_trips;

@@ -2,7 +2,7 @@
 
 use super::Cluster;
 use crate::output::print_diagnostic;
-use crate::resume::{Resume, has_intact_disk};
+use crate::resume::{Resume, ResumeStep};
 use anyhow::{Context, Result, ensure};
 use rampart_core::ledger::{CertifiedBlock, LedgerStore};
 use rampart_server::{EpochState, Home};
@@ -65,14 +65,15 @@ pub fn upgrade_cluster(cluster: &Cluster) -> Result<bool> {
     // Failed attempts may have used any number of epochs on some homes.
     for state in states {
         let next_epoch = state.signed_plan.map_or(state.epoch, |plan| plan.epoch) + 1;
-        resume.confirmed_epoch = resume.confirmed_epoch.max(Some(next_epoch));
+        resume.options.confirmed_epoch = resume.options.confirmed_epoch.max(Some(next_epoch));
     }
     copy_longest_log(planner, &homes)?;
-    homes.par_iter().try_for_each(|home| resume.export_commits(home).map(drop))?;
-    let intact_homes = homes.par_iter().filter(|home| has_intact_disk(home).unwrap_or(false));
+    homes.par_iter().try_for_each(|home| resume.run_step(ResumeStep::Export, home).map(drop))?;
+    let intact_homes =
+        homes.par_iter().filter(|home| resume.has_intact_disk(home).unwrap_or(false));
     check_intact_count(&federation, intact_homes.count())?;
-    resume.has_checked_disks = true;
-    resume.create_plan(planner)?;
+    resume.options.has_checked_disks = true;
+    resume.run_step(ResumeStep::Plan, planner)?;
     complete_resume(&resume, &homes)?;
     remove_directory().map(|()| true)
 }
@@ -100,7 +101,9 @@ fn is_resume_complete(homes: &[Home], states: &[EpochState]) -> bool {
 /// Signs and installs the plan of `resume` on `homes`.
 fn complete_resume(resume: &Resume, homes: &[Home]) -> Result<()> {
     // A server that is far behind cannot sign. The next step fails unless a quorum has.
-    let results = homes.par_iter().map(|home| (home.get_directory(), resume.sign_plan(home)));
+    let results = homes
+        .par_iter()
+        .map(|home| (home.get_directory(), resume.run_step(ResumeStep::Sign, home)));
     results.for_each(|(home, result)| {
         if let Err(error) = result {
             print_diagnostic(format_args!(
@@ -109,7 +112,7 @@ fn complete_resume(resume: &Resume, homes: &[Home]) -> Result<()> {
             ));
         }
     });
-    homes.par_iter().try_for_each(|home| resume.install_epoch(home).map(drop))
+    homes.par_iter().try_for_each(|home| resume.run_step(ResumeStep::Finish, home).map(drop))
 }
 
 /// Takes the place of the servers' downloads before a resume.

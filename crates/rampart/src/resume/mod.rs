@@ -1,17 +1,12 @@
-//! `rampart resume`: continues a federation's log in a new epoch (R6).
+//! `rampart resume`: continues a federation's log in a new epoch (R6). The decisions are in
+//! [`rampart_core::resume`].
 
-mod certificates;
-mod conflicts;
-mod exports;
-mod files;
-mod finish;
-mod participant;
-mod rules;
-mod signatures;
+mod host;
 mod steps;
 
-pub(crate) use participant::{check_owner, has_intact_disk};
-pub use steps::{Resume, StepReport, follow_epoch};
+pub(crate) use host::check_owner;
+pub use rampart_core::resume::ResumeStep;
+pub use steps::{Resume, StepReport};
 
 use crate::output::Output;
 use anyhow::Result;
@@ -82,16 +77,12 @@ pub struct PlanArguments {
 }
 
 impl PlanArguments {
-    fn run_step(
-        self,
-        confirmed_epoch: Option<Epoch>,
-        step: fn(&Resume, &Home) -> Result<StepReport>,
-    ) -> Result<StepReport> {
+    fn run_step(self, step: ResumeStep, confirmed_epoch: Option<u64>) -> Result<StepReport> {
         let mut resume = Resume::new(self.common.directory);
-        resume.discard_after = self.discard_after.map(Position);
-        resume.confirmed_epoch = confirmed_epoch;
+        resume.options.discard_after = self.discard_after.map(Position);
+        resume.options.confirmed_epoch = confirmed_epoch.map(Epoch);
         resume.evidence_paths = self.evidence_paths;
-        step(&resume, &Home::new(self.common.home))
+        resume.run_step(step, &Home::new(self.common.home))
     }
 }
 
@@ -99,17 +90,16 @@ impl PlanArguments {
 pub fn run_resume(command: ResumeCommand, output: Output) -> Result<()> {
     let report = match command {
         ResumeCommand::Export(ResumeArguments { home, directory }) => {
-            Resume::new(directory).export_commits(&Home::new(home))
+            Resume::new(directory).run_step(ResumeStep::Export, &Home::new(home))
         }
-        ResumeCommand::Plan { arguments, epoch } => {
-            arguments.run_step(epoch.map(Epoch), Resume::create_plan)
-        }
-        ResumeCommand::Sign { arguments, epoch } => {
-            arguments.run_step(epoch.map(Epoch), Resume::sign_plan)
-        }
-        ResumeCommand::Finish(arguments) => arguments.run_step(None, Resume::install_epoch),
+        ResumeCommand::Plan { arguments, epoch } => arguments.run_step(ResumeStep::Plan, epoch),
+        ResumeCommand::Sign { arguments, epoch } => arguments.run_step(ResumeStep::Sign, epoch),
+        ResumeCommand::Finish(arguments) => arguments.run_step(ResumeStep::Finish, None),
         ResumeCommand::Follow { home, epoch, discard_after } => {
-            follow_epoch(&Home::new(home), Epoch(epoch), discard_after.map(Position))
+            // This step exchanges no file.
+            let mut resume = Resume::new(PathBuf::new());
+            resume.options.discard_after = discard_after.map(Position);
+            resume.run_step(ResumeStep::Follow(Epoch(epoch)), &Home::new(home))
         }
     }?;
     output.print_result(&report, &report.message)

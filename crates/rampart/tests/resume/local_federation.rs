@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use rampart::cluster::{FederationSpec, create_federation};
-use rampart::resume::{Resume, StepReport, follow_epoch};
+use rampart::resume::{Resume, ResumeStep, StepReport};
 use rampart_core::consensus::{
     Admission, BusyTime, ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusInput,
     ConsensusMachine, ConsensusOutput, ConsensusSetup,
@@ -36,11 +36,11 @@ const SLOW_VERTEX_DURATION: Duration = Duration::from_millis(40);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A step of a resume on one home.
-pub type Step = fn(&Resume, &Home) -> Result<StepReport>;
-pub const EXPORT: Step = Resume::export_commits;
-pub const PLAN: Step = Resume::create_plan;
-pub const SIGN: Step = Resume::sign_plan;
-pub const FINISH: Step = Resume::install_epoch;
+pub type Step = ResumeStep;
+pub const EXPORT: Step = Step::Export;
+pub const PLAN: Step = Step::Plan;
+pub const SIGN: Step = Step::Sign;
+pub const FINISH: Step = Step::Finish;
 
 struct Process {
     context: Context,
@@ -110,9 +110,9 @@ impl LocalFederation {
     /// Runs a step, and returns the message of a refusal as the error.
     pub fn try_step(&self, step: Step, attempt: usize, index: usize) -> Result<StepReport, String> {
         let mut resume = Resume::new(self.get_attempt_directory(attempt));
-        resume.discard_after = self.discard_after;
+        resume.options.discard_after = self.discard_after;
         resume.evidence_paths = self.evidence_paths.clone();
-        step(&resume, &self.homes[index]).map_err(|error| format!("{error:#}"))
+        resume.run_step(step, &self.homes[index]).map_err(|error| format!("{error:#}"))
     }
 
     #[track_caller]
@@ -149,12 +149,12 @@ impl LocalFederation {
     pub fn follow_epoch(&self, index: usize, epoch: Epoch) -> Result<StepReport> {
         self.try_follow_epoch(index, epoch).or_else(|error| {
             let size = error.to_string().rsplit(' ').next().and_then(|it| it.parse().ok());
-            follow_epoch(&self.homes[index], epoch, size.map(Position))
+            run_follow_step(&self.homes[index], epoch, size.map(Position))
         })
     }
 
     pub fn try_follow_epoch(&self, index: usize, epoch: Epoch) -> Result<StepReport> {
-        follow_epoch(&self.homes[index], epoch, self.discard_after)
+        run_follow_step(&self.homes[index], epoch, self.discard_after)
     }
 
     pub fn wipe(&self, index: usize) {
@@ -550,4 +550,14 @@ impl Process {
         }
         envelopes
     }
+}
+
+fn run_follow_step(
+    home: &Home,
+    epoch: Epoch,
+    discard_after: Option<Position>,
+) -> Result<StepReport> {
+    let mut resume = Resume::new(Default::default());
+    resume.options.discard_after = discard_after;
+    resume.run_step(Step::Follow(epoch), home)
 }

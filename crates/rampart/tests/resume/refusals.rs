@@ -362,8 +362,8 @@ fn a_plan_skips_many_epochs_only_on_demand() {
     }
     federation.expect_refusal(SIGN, 16, 1, "--epoch 17");
     let mut resume = Resume::new(federation.get_attempt_directory(16));
-    resume.confirmed_epoch = Some(Epoch(17));
-    federation.homes[1..3].iter().for_each(|home| drop(resume.sign_plan(home).unwrap()));
+    resume.options.confirmed_epoch = Some(Epoch(17));
+    federation.homes[1..3].iter().for_each(|home| drop(resume.run_step(SIGN, home).unwrap()));
     federation.run_steps(FINISH, 16, &ALL_SERVERS);
     federation.expect_complete_logs();
 }

@@ -2,7 +2,7 @@
 //! freshness claims are true (R5, Z5).
 
 use super::Violation;
-use rampart_types::{Checkpoint, CommitIndex, ServerIndex, ServerSet};
+use rampart_types::{Checkpoint, CommitIndex, Epoch, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
 struct SignedCheckpoint {
@@ -20,6 +20,10 @@ pub struct AgreementChecker {
     checkpoints: BTreeMap<CommitIndex, SignedCheckpoint>,
     /// Each time at which the highest certifiable index rose, with that index.
     certifiable_indexes: Vec<(Duration, CommitIndex)>,
+    /// The last certifiable checkpoint of each epoch.
+    pub certifiable_checkpoints: BTreeMap<Epoch, Checkpoint>,
+    /// The last plan that each server has signed.
+    signed_plans: BTreeMap<ServerIndex, Checkpoint>,
 }
 
 impl AgreementChecker {
@@ -40,12 +44,34 @@ impl AgreementChecker {
         let index = checkpoint.commit_index;
         let signers = self.record_checkpoint(server, checkpoint)?;
         signers.insert(server);
-        if signers.len() >= required_share_count
-            && index > self.get_certifiable_index(Duration::MAX)
-        {
+        if signers.len() < required_share_count {
+            return Ok(());
+        }
+        if index > self.get_certifiable_index(Duration::MAX) {
             self.certifiable_indexes.push((now, index));
         }
+        let last = self.certifiable_checkpoints.entry(index.get_epoch()).or_insert(checkpoint);
+        *last = std::cmp::max_by_key(*last, checkpoint, |it| it.commit_index);
         Ok(())
+    }
+
+    /// Checks that `server` has signed no other plan of this or a later epoch (R6).
+    pub fn observe_plan_signature(
+        &mut self,
+        server: ServerIndex,
+        planned: Checkpoint,
+    ) -> Result<(), Violation> {
+        let index = planned.commit_index;
+        if index != index.get_epoch().get_start_index() {
+            // It is the checkpoint of a final commit.
+            return self.record_checkpoint(server, planned).map(drop);
+        }
+        match self.signed_plans.insert(server, planned) {
+            Some(previous) if previous != planned && previous.commit_index >= index => {
+                Err(Violation::ConflictingCheckpoint { server, index })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks a served checkpoint, and the claim that it holds all that was saved before `fresh_at`.

@@ -18,8 +18,8 @@ use rampart_core::protocol::{ConsensusMessage, LedgerMessage, Message, RecoveryR
 use rampart_storage::LogReader;
 
 use rampart_types::{
-    Checkpoint, CommitIndex, Day, Entry, Event, EventId, Position, Round, ServerIndex, ServerSet,
-    Statement, Vertex,
+    Checkpoint, CommitIndex, Day, Entry, Epoch, Event, EventId, Position, Round, ServerIndex,
+    ServerSet, Statement, Vertex,
 };
 use signing::{SigningChecker, get_round_offset};
 use std::{collections::BTreeSet, time::Duration};
@@ -40,6 +40,8 @@ pub struct Checker {
     liars: ServerSet,
     /// The servers on whose disks a fault has flipped a bit.
     pub(super) corrupted_servers: ServerSet,
+    /// The epoch in which each server has links.
+    pub(super) epochs: Vec<Epoch>,
     signing: SigningChecker,
     agreement: AgreementChecker,
     log: LogChecker,
@@ -55,6 +57,7 @@ impl Checker {
         Self {
             liars: scenario.get_liar_set(),
             corrupted_servers: ServerSet::EMPTY,
+            epochs: vec![Epoch(0); committee.get_size()],
             signing: SigningChecker::new(committee),
             agreement: AgreementChecker::default(),
             log: LogChecker::new(
@@ -141,6 +144,28 @@ impl Checker {
         self.log.submitted_events.insert(event.get_id(), event.clone());
     }
 
+    pub(super) fn observe_plan_signature(
+        &mut self,
+        server: ServerIndex,
+        planned: Checkpoint,
+    ) -> Result<(), Violation> {
+        match self.liars.contains(server) {
+            true => Ok(()),
+            false => self.agreement.observe_plan_signature(server, planned),
+        }
+    }
+
+    /// Checks that the log extends whatever was certifiable in an epoch before its own (R6).
+    pub(super) fn check_earlier_epochs(&self) -> Result<(), Violation> {
+        let epoch = self.latest_checkpoint.map_or(Epoch(0), |it| it.commit_index.get_epoch());
+        let mut checkpoints = self.agreement.certifiable_checkpoints.range(..epoch);
+        checkpoints.try_for_each(|(_, checkpoint)| {
+            self.log
+                .check_checkpoint(checkpoint)
+                .map_err(|reason| Violation::VoidReceipt { reason })
+        })
+    }
+
     pub(super) fn observe_log_loss(&mut self, server: ServerIndex) {
         self.served[server.as_usize()] = ServedHistory::default();
     }
@@ -186,7 +211,10 @@ impl Checker {
                 self.signing.observe_vertex(
                     sender,
                     vertex,
-                    get_round_offset(tagged.get_configuration_number()),
+                    get_round_offset(
+                        self.epochs[sender.as_usize()],
+                        tagged.get_configuration_number(),
+                    ),
                 )
             }
             (_, Some(ConsensusMessage::CheckpointShare { commit_index, share })) => {
@@ -243,7 +271,10 @@ impl Checker {
             message.get_untagged()
         {
             let shown_vertex = latest_vertex.as_ref().filter(|_| !self.liars.contains(sender));
-            let offset = get_round_offset(message.get_configuration_number());
+            let offset = get_round_offset(
+                self.epochs[sender.as_usize()],
+                message.get_configuration_number(),
+            );
             let shown_round = shown_vertex.map_or(Round(0), |vertex| vertex.round + offset);
             self.signing.observe_recovery_reply(recipient, sender, *nonce, shown_round);
         }

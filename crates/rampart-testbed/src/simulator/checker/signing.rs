@@ -4,14 +4,14 @@
 
 use super::Violation;
 use rampart_types::{
-    Committee, ConfigurationNumber, Digest, Round, ServerIndex, ServerSet, Vertex,
+    Committee, ConfigurationNumber, Digest, Epoch, Round, ServerIndex, ServerSet, Vertex,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Returns the value that makes the rounds of configuration `number` follow all earlier ones.
-pub fn get_round_offset(number: Option<ConfigurationNumber>) -> u64 {
-    u64::from(number.unwrap_or_default().0) << 32
+/// Returns the value that makes the rounds of configuration `number` in `epoch` follow all earlier ones.
+pub fn get_round_offset(epoch: Epoch, number: Option<ConfigurationNumber>) -> u64 {
+    (epoch.0 << 48) + (u64::from(number.unwrap_or_default().0) << 32)
 }
 
 /// A rollback that the responders of a start might all be unable to show.

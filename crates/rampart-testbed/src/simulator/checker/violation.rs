@@ -6,6 +6,8 @@ use std::time::Duration;
 /// A broken promise.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Violation {
+    #[error("a resume has voided a receipt: {reason}")]
+    VoidReceipt { reason: String },
     #[error("honest server {server} sent two vertices of round {round}")]
     DoubleVertex { server: ServerIndex, round: Round },
     #[error("server {server} signed or served a conflicting checkpoint at commit index {index}")]

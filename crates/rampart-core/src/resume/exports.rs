@@ -1,16 +1,15 @@
 //! The exports in the directory of a resume. Only one is in memory at a time.
 
-use super::files::{Export, PlanSource, read_export, read_server_files};
+use super::files::{Export, Files, PlanSource};
 use super::participant::apply_excerpts;
+use crate::Context;
+use crate::consensus::CommitReplay;
+use crate::ledger::EpochStart;
 use anyhow::Result;
-use rampart_core::Context;
-use rampart_core::consensus::CommitReplay;
-use rampart_core::ledger::EpochStart;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, QuorumSignature,
-    ServerIndex, ServerSet,
+    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, QuorumSignature, ServerIndex,
+    ServerSet,
 };
-use std::path::{Path, PathBuf};
 
 /// An export without its excerpts. Only the checkpoints are verified.
 pub(super) struct ExportSummary {
@@ -27,20 +26,19 @@ pub(super) struct ExportSummary {
 }
 
 pub(super) struct Exports {
-    directory: PathBuf,
     /// In the order of their heads, because an export applies only at or above its head.
     pub summaries: Vec<ExportSummary>,
 }
 
 impl Exports {
-    pub fn read(directory: &Path, context: &Context) -> Self {
+    pub fn read(files: Files, context: &Context) -> Self {
         let verify = |certificate: Option<CommitCertificate>| {
             certificate
                 .filter(|it| context.verifier.verify_quorum(&it.to_statement(), &it.quorum).is_ok())
                 .map(|certificate| certificate.checkpoint)
         };
-        let get_path = |server| get_export_path(directory, server);
-        let mut summaries: Vec<_> = read_server_files(&context.federation, get_path, read_export)
+        let mut summaries: Vec<_> = files
+            .read_server_files(format_export_name)
             .map(|(server, Export { head, last_index, history, .. })| ExportSummary {
                 server,
                 head_quorum: head.as_ref().map(|it| it.quorum.clone()),
@@ -54,20 +52,16 @@ impl Exports {
             })
             .collect();
         summaries.sort_by_key(|summary| summary.head.map(|head| head.commit_index));
-        Self { directory: directory.to_owned(), summaries }
+        Self { summaries }
     }
 
     /// Adds the further commits of all exports, and returns the servers that had some.
-    pub fn extend_replay(
-        &self,
-        replay: &mut CommitReplay,
-        federation: &Federation,
-    ) -> Result<ServerSet> {
+    pub fn extend_replay(&self, replay: &mut CommitReplay, files: Files) -> Result<ServerSet> {
         let mut servers = ServerSet::EMPTY;
         for &ExportSummary { server, last_index, .. } in &self.summaries {
             let index = replay.get_index();
             if last_index > index {
-                let export = read_export(&get_export_path(&self.directory, server), federation)?;
+                let export: Export = files.read_file(&format_export_name(server))?;
                 apply_excerpts(replay, &export.excerpts);
             }
             if replay.get_index() > index {
@@ -99,6 +93,6 @@ impl Exports {
     }
 }
 
-pub(super) fn get_export_path(directory: &Path, server: ServerIndex) -> PathBuf {
-    directory.join(format!("export-{server}.bin"))
+pub(super) fn format_export_name(server: ServerIndex) -> String {
+    format!("export-{server}.bin")
 }

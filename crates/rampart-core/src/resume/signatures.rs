@@ -1,15 +1,10 @@
 //! The signatures in the directory of a resume.
 
 use super::exports::Exports;
-use super::files::{PlanSignature, SignerDisk, read_file, read_server_files};
-use crate::output::print_diagnostic;
+use super::files::{Files, Plan, PlanSignature, SignerDisk};
+use crate::{Context, ShareCollector};
 use anyhow::{Context as _, Result};
-use rampart_core::{Context, ShareCollector};
-use rampart_types::{
-    Checkpoint, Federation, QuorumSignature, ServerIndex, ServerSet, Statement,
-    crypto::verify_share,
-};
-use std::path::{Path, PathBuf};
+use rampart_types::{Checkpoint, QuorumSignature, ServerIndex, ServerSet, Statement};
 
 /// The signatures of a plan that has a quorum.
 pub(super) struct PlanQuorum {
@@ -19,14 +14,14 @@ pub(super) struct PlanQuorum {
 }
 
 impl PlanQuorum {
-    /// Fails unless the files in `directory` show that a quorum has signed `checkpoint`.
-    pub fn read(directory: &Path, context: &Context, checkpoint: Checkpoint) -> Result<Self> {
-        let (mut shares, intact_signers) =
-            read_signatures(directory, &context.federation, checkpoint);
+    /// Fails unless `files` show that a quorum has signed `plan`.
+    pub fn read(files: Files, context: &Context, plan: &Plan) -> Result<Self> {
+        let checkpoint = plan.get_signed_checkpoint();
+        let (mut shares, intact_signers) = read_signatures(files, checkpoint);
         let signers = shares.get_senders();
         let signature = shares
             .try_aggregate(context, &Statement::Checkpoint(checkpoint), &mut ServerSet::default())
-            .or_else(|| Exports::read(directory, context).find_quorum(checkpoint))
+            .or_else(|| Exports::read(files, context).find_quorum(checkpoint))
             .with_context(|| {
                 let quorum = context.federation.committee.get_quorum();
                 format!("a quorum is {quorum} servers, but only servers {signers:?} have signed the plan")
@@ -46,38 +41,28 @@ impl PlanQuorum {
 }
 
 /// Returns the valid shares of `checkpoint`, and those of their signers whose disks are intact.
-pub(super) fn read_signatures(
-    directory: &Path,
-    federation: &Federation,
-    checkpoint: Checkpoint,
-) -> (ShareCollector, ServerSet) {
+pub(super) fn read_signatures(files: Files, checkpoint: Checkpoint) -> (ShareCollector, ServerSet) {
     let (mut shares, mut intact_signers) = (ShareCollector::default(), ServerSet::EMPTY);
-    let get_path = |server| get_signature_path(directory, server);
-    for (server, PlanSignature { share, disk }) in
-        read_server_files(federation, get_path, read_file)
-    {
-        let path = get_path(server);
+    let Files { host, federation } = files;
+    for (server, PlanSignature { share, disk }) in files.read_server_files(format_signature_name) {
+        let file = host.describe_file(&format_signature_name(server));
         // An aggregation checks only `q` shares, but the refusals count every signer.
-        if !verify_share(federation, server, &Statement::Checkpoint(checkpoint), &share) {
-            print_diagnostic(format_args!(
-                "warning: {} is not server {server}'s signature of this plan",
-                path.display()
-            ));
+        if !host.verify_share(federation, server, &Statement::Checkpoint(checkpoint), &share) {
+            host.report_warning(&format!("{file} is not server {server}'s signature of this plan"));
             continue;
         }
         shares.insert(server, share);
-        if disk.is_intact(federation, server, checkpoint) {
+        if disk.is_intact(files, server, checkpoint) {
             intact_signers.insert(server);
         } else if !matches!(disk, SignerDisk::Lost) {
-            print_diagnostic(format_args!(
-                "warning: {} has no signed state of the disk, which counts as lost",
-                path.display()
+            host.report_warning(&format!(
+                "{file} has no signed state of the disk, which counts as lost"
             ));
         }
     }
     (shares, intact_signers)
 }
 
-pub(super) fn get_signature_path(directory: &Path, server: ServerIndex) -> PathBuf {
-    directory.join(format!("signature-{server}.bin"))
+pub(super) fn format_signature_name(server: ServerIndex) -> String {
+    format!("signature-{server}.bin")
 }

@@ -1,29 +1,21 @@
 //! The stopped server of one operator in a resume.
 
-use super::files::{Plan, PlanLineage, PlanSource, read_file, write_file};
-use crate::output::print_diagnostic;
-use anyhow::{Context as _, Result, ensure};
-use rampart_core::Context;
-use rampart_core::consensus::{CommitReplay, DagExcerpt};
-use rampart_core::ledger::control::read_control_state;
-use rampart_core::ledger::{LedgerStore, read_member_context};
-use rampart_core::protocol::WalContents;
-use rampart_server::{EpochState, Home, HomeKeyring, PlanSummary, RollbackDetector};
-use rampart_storage::{LogStore, Wal, atomic_file::replace_file};
-use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, Epoch, Federation, Position, Round,
+use super::files::{Plan, PlanLineage, PlanSource, decode_file, encode_file};
+use super::{
+    EpochState, PlanSummary, ResumeHost, ResumeRecords, ResumeStore, ResumeWrite, ResumeWriter,
+    StoppedServer,
 };
-use std::os::unix::fs::MetadataExt;
+use crate::Context;
+use crate::consensus::{CommitReplay, DagExcerpt};
+use crate::ledger::control::read_control_state;
+use crate::ledger::{Keyring, read_member_context};
+use crate::protocol::{WalContents, WalWrite};
+use anyhow::{Context as _, Result};
+use rampart_types::{CertifiedState, Checkpoint, CommitCertificate, Epoch, Position, Round};
 use std::sync::Arc;
-
-/// The file in `data/` that holds the last epoch whose plan this `data/` has signed.
-const SIGNER_MARKER_NAME: &str = "signed-epoch";
-/// The file in `data/` that holds [`Participant::forced_epoch`].
-const FORCED_MARKER_NAME: &str = "forced-epoch";
 
 /// A server's keys and its locked data directory.
 pub(super) struct Participant {
-    home: Home,
     /// Verifies the vertices of the epoch and configuration in which the stored log ends.
     pub context: Context,
     pub epochs: EpochState,
@@ -34,10 +26,10 @@ pub(super) struct Participant {
     signed_plan: Option<Plan>,
     /// The highest epoch for which `epoch.json` or the write-ahead log ends signing in earlier ones.
     recorded_epoch: Epoch,
-    /// The last epoch that this `data/` has entered or followed only through `--discard-after`.
-    forced_epoch: Option<Epoch>,
-    pub stamp: RollbackDetector,
-    wal: Wal,
+    /// As they were when the step opened the server.
+    records: ResumeRecords,
+    pub writer: Box<dyn ResumeWriter>,
+    pub hash_seed: u64,
     wal_contents: WalContents,
 }
 
@@ -49,31 +41,21 @@ pub(super) struct OwnReplay {
 }
 
 impl Participant {
-    /// Locks and recovers the data directory of `home`.
-    pub fn open(home: &Home) -> Result<(Self, LogStore)> {
-        let (federation, keys) = (home.read_federation()?, home.read_member_keys()?);
-        check_owner(home, rustix::process::geteuid().as_raw())?;
-        let storage = home
-            .open_storage(&federation, keys, &home.read_config()?)
-            .context("a resume needs the data directory of a stopped server")?;
-        let mut epochs = home.read_epoch_state(federation.id)?;
-        epochs.epoch = epochs.epoch.max(storage.wal_contents.get_epoch().unwrap_or_default());
-        if home.has_entered_unchecked_epoch(&storage)? {
-            epochs.followed_epoch = Some(storage.get_log_epoch());
+    /// Locks and recovers the server of `host`.
+    pub fn open(host: &dyn ResumeHost) -> Result<(Self, Box<dyn ResumeStore>)> {
+        let StoppedServer { context, keyring, store, wal, mut records, writer, hash_seed } =
+            host.open_server()?;
+        let mut epochs = records.epochs;
+        epochs.epoch = epochs.epoch.max(wal.get_epoch().unwrap_or_default());
+        if records.has_entered_unchecked_epoch {
+            epochs.followed_epoch = Some(context.federation.epoch);
         }
-        let plan_path = home.get_signed_plan_path();
-        let has_signed_plan = (plan_path.try_exists())
-            .with_context(|| format!("cannot read {}", plan_path.display()))?;
         // `epoch.json` has the epoch and the size of a plan that still binds this server.
-        let signed_plan: Option<Plan> =
-            (has_signed_plan.then(|| read_file(&plan_path, &federation))).and_then(|result| {
-                let path = plan_path.display();
-                result
-                    .inspect_err(|_| {
-                        print_diagnostic(format_args!("warning: {path} is unreadable, and ignored"))
-                    })
-                    .ok()
-            });
+        let signed_plan: Option<Plan> = records.signed_plan.take().and_then(|bytes| {
+            decode_file(&bytes, context.federation.id)
+                .inspect_err(|_| host.report_warning("signed-plan.bin is unreadable, and ignored"))
+                .ok()
+        });
         let recorded_epoch =
             epochs.signed_plan.map_or(epochs.epoch, |it| it.epoch.max(epochs.epoch));
         // `epoch.json` lacks the plan after a crash between the two writes.
@@ -81,26 +63,19 @@ impl Participant {
             .chain(epochs.signed_plan)
             .filter(|plan| plan.epoch > epochs.epoch)
             .max_by_key(|plan| plan.epoch);
-        let head = storage.log_store.get_head();
-        let head_index = head.as_ref().map(|head| head.certificate.checkpoint.commit_index);
-        let federation =
-            Federation { epoch: head_index.unwrap_or_default().get_epoch(), ..federation };
-        let context = read_context(home, federation, &storage.log_store)?;
-        let detached_state = storage.log_store.find_last_detached_state()?;
         let participant = Self {
-            home: home.clone(),
-            context,
+            context: read_context(context, keyring, &*store)?,
             epochs,
-            head,
-            detached_certificate: detached_state.map(|state| state.certificate),
+            head: store.get_head(),
+            detached_certificate: store.find_last_detached_state()?.map(|state| state.certificate),
             signed_plan,
             recorded_epoch,
-            forced_epoch: read_epoch_marker(home, FORCED_MARKER_NAME),
-            stamp: RollbackDetector::open(home),
-            wal: storage.wal,
-            wal_contents: storage.wal_contents,
+            records,
+            writer,
+            hash_seed,
+            wal_contents: wal,
         };
-        Ok((participant, storage.log_store))
+        Ok((participant, store))
     }
 
     pub fn get_head(&self) -> Option<Checkpoint> {
@@ -133,9 +108,11 @@ impl Participant {
             && self.signed_plan.iter().all(|it| it.lineage.sources.is_empty())
     }
 
-    /// Returns whether the server has been unable to sign more since it signed `checkpoint`.
-    pub fn is_bound_to(&self, checkpoint: Checkpoint) -> bool {
-        self.has_signed(checkpoint) && self.recorded_epoch >= checkpoint.commit_index.get_epoch()
+    /// Returns whether the server has been unable to sign more since it signed `plan`.
+    pub fn is_bound_to(&self, plan: &Plan) -> bool {
+        self.has_signed(plan.checkpoint)
+            && self.signed_plan.iter().all(|it| it.lineage.final_index == plan.lineage.final_index)
+            && self.recorded_epoch >= plan.checkpoint.commit_index.get_epoch()
     }
 
     /// Returns the last signed plan, unless the stored log has reached or superseded it. Its
@@ -154,13 +131,14 @@ impl Participant {
         self.has_incomplete_disk(own) || self.epochs.epoch > self.get_log_epoch()
     }
 
-    fn has_incomplete_disk(&self, own: &OwnReplay) -> bool {
+    /// Returns whether the disk lacks anything that this server has signed in its epoch.
+    pub fn has_incomplete_disk(&self, own: &OwnReplay) -> bool {
         let (signing_floor, is_recovering) = self.wal_contents.get_signing_state();
         // A recovered server lacks what it signed before, until its log has passed those rounds.
         let gc_round = self.get_head().map(|head| head.gc_round).unwrap_or_default();
         is_recovering
             || gc_round < signing_floor
-            || !self.stamp.is_confirmed()
+            || !self.records.is_confirmed
             || own.detached_round.is_some()
             || self.is_at_start_of_forced_epoch()
     }
@@ -168,7 +146,7 @@ impl Participant {
     /// Until such an epoch has a commit, the other operators may have refused what it voids.
     fn is_at_start_of_forced_epoch(&self) -> bool {
         let epoch = self.get_log_epoch();
-        Some(epoch) <= self.forced_epoch
+        Some(epoch) <= self.records.forced_epoch
             && self.get_head().is_some_and(|head| head.commit_index == epoch.get_start_index())
     }
 
@@ -194,20 +172,19 @@ impl Participant {
         Ok(OwnReplay { replay, detached_round })
     }
 
-    /// Durably stores the `excerpts` that reproduce `checkpoint`, and ends all signing in earlier epochs.
-    pub fn store_signed_plan(
-        &mut self,
-        checkpoint: Checkpoint,
-        excerpts: Vec<DagExcerpt>,
-    ) -> Result<()> {
+    /// Durably stores the `excerpts` that reproduce the log of `plan`, and ends all signing in earlier epochs.
+    pub fn store_signed_plan(&mut self, plan: &Plan, excerpts: Vec<DagExcerpt>) -> Result<()> {
         let source = PlanSource {
-            data_id: self.stamp.read_or_create_id()?,
+            data_id: self.writer.read_or_create_data_id()?,
             kept_checkpoint: self.get_head(),
         };
-        let lineage = PlanLineage { sources: vec![source], epoch_ends: Vec::new() };
+        let (checkpoint, final_index) = (plan.checkpoint, plan.lineage.final_index);
+        let lineage = PlanLineage { sources: vec![source], epoch_ends: Vec::new(), final_index };
         let plan = &Plan { checkpoint, excerpts, lineage };
-        write_epoch_marker(&self.home, SIGNER_MARKER_NAME, checkpoint.commit_index.get_epoch())?;
-        write_file(&self.home.get_signed_plan_path(), &self.context.federation, plan)?;
+        let bytes =
+            encode_file(plan, self.context.federation.id).context("cannot store the plan")?;
+        self.writer.write_record(ResumeWrite::SignedEpoch(checkpoint.commit_index.get_epoch()))?;
+        self.writer.write_record(ResumeWrite::SignedPlan(bytes))?;
         self.epochs.signed_plan = Some(summarize_plan(plan));
         self.write_epochs()
     }
@@ -220,16 +197,15 @@ impl Participant {
             // If `data/` is older than the plan and enters only now, the server has signed no vertex
             // in `epoch`, whatever it lost before. The files outside `data/` may be restored ones.
             // The list of sources is unsigned, so this `data/` must also have signed the plan.
-            let signed_epoch = read_epoch_marker(&self.home, SIGNER_MARKER_NAME);
-            let is_first_entry = signed_epoch >= Some(epoch)
-                && self.stamp.read_entered_epoch() < epoch
-                && plan.find_source(self.stamp.read_original_id()).is_some();
+            let is_first_entry = self.records.signed_epoch >= Some(epoch)
+                && self.records.entered_epoch < epoch
+                && plan.find_source(self.records.original_data_id).is_some();
             // A repeated step skips this block once the write-ahead log is in `epoch`.
             if is_first_entry {
-                self.stamp.renew_files();
+                self.writer.write_record(ResumeWrite::Confirmation)?;
             }
-            self.wal_contents =
-                self.wal.start_epoch(epoch, self.is_recovering() && !is_first_entry)?;
+            let write = WalWrite::start_dag(epoch, self.is_recovering() && !is_first_entry);
+            self.writer.write_record(ResumeWrite::Wal(write))?;
         }
         let signed_plan = self.epochs.signed_plan.filter(|plan| plan.epoch > epoch);
         self.epochs = EpochState { epoch, signed_plan, followed_epoch: None };
@@ -238,7 +214,7 @@ impl Participant {
 
     /// Returns the size at which the stored log leaves each of its earlier epochs, up to the first
     /// unreadable certificate.
-    pub fn list_epoch_ends(&self, store: &LogStore) -> Vec<(Epoch, Position)> {
+    pub fn list_epoch_ends(&self, store: &dyn ResumeStore) -> Vec<(Epoch, Position)> {
         let find_checkpoint = |position| {
             let state = store.find_state(position).ok()?;
             state.map(|it| it.certificate.checkpoint).or(self.get_head())
@@ -271,7 +247,7 @@ impl Participant {
         let detached = self.detached_certificate.as_ref().map(|it| it.checkpoint);
         let signed_plan = self.signed_plan.as_ref().filter(|it| it.checkpoint == plan.checkpoint);
         (signed_plan.into_iter().chain([plan]))
-            .filter_map(|plan| plan.find_source(self.stamp.read_stored_id())?.kept_checkpoint)
+            .filter_map(|plan| plan.find_source(self.records.stored_data_id)?.kept_checkpoint)
             .chain(detached.filter(|it| plan.continues_checkpoint(*it)))
             .filter(|kept| {
                 (self.get_log_size() + 1..=plan.checkpoint.log_size).contains(&kept.log_size)
@@ -282,22 +258,19 @@ impl Participant {
             })
     }
 
-    /// Records that the operator has accepted `epoch` although it may void receipts.
-    pub fn write_forced_epoch(&self, epoch: Epoch) -> Result<()> {
-        write_epoch_marker(&self.home, FORCED_MARKER_NAME, epoch)
-    }
-
     /// Stores `epochs`, which lets the server start in that epoch.
-    pub fn write_epochs(&self) -> Result<()> {
-        self.stamp.write_entered_epoch(self.epochs.epoch)?;
-        self.home.write_epoch_state(self.context.federation.id, self.epochs)
+    pub fn write_epochs(&mut self) -> Result<()> {
+        self.writer.write_record(ResumeWrite::EnteredEpoch(self.epochs.epoch))?;
+        self.writer.write_record(ResumeWrite::Epochs(self.epochs))
     }
 }
 
-/// Returns the context of the member of `home` in the configuration in which `store` ends (M13).
-fn read_context(home: &Home, federation: Federation, store: &LogStore) -> Result<Context> {
-    let keyring = Arc::new(HomeKeyring::open(home, Default::default())?);
-    let context = keyring.build_first_context(Arc::new(federation))?;
+/// Returns the context of the member with `keyring` in the configuration in which `store` ends (M13).
+fn read_context(
+    context: Context,
+    keyring: Arc<dyn Keyring>,
+    store: &dyn ResumeStore,
+) -> Result<Context> {
     let context = if store.get_head().is_some_and(|head| head.resume_state.control.follows_change())
     {
         let state = read_control_state(&context.federation, store).context(
@@ -313,12 +286,6 @@ fn read_context(home: &Home, federation: Federation, store: &LogStore) -> Result
     )
 }
 
-/// Returns whether `data/` of `home` holds all that its stopped server has signed in its epoch.
-pub(crate) fn has_intact_disk(home: &Home) -> Result<bool> {
-    let (participant, _store) = Participant::open(home)?;
-    Ok(!participant.has_incomplete_disk(&participant.replay_commits(|_| Ok(()))?))
-}
-
 pub(super) fn apply_excerpts<'a>(
     replay: &mut CommitReplay,
     excerpts: impl IntoIterator<Item = &'a DagExcerpt>,
@@ -328,49 +295,7 @@ pub(super) fn apply_excerpts<'a>(
     }
 }
 
-fn read_epoch_marker(home: &Home, name: &str) -> Option<Epoch> {
-    std::fs::read_to_string(home.get_data_directory().join(name)).ok()?.parse().ok().map(Epoch)
-}
-
-fn write_epoch_marker(home: &Home, name: &str, epoch: Epoch) -> Result<()> {
-    let path = home.get_data_directory().join(name);
-    replace_file(&path, epoch.to_string().as_bytes())
-        .with_context(|| format!("cannot write {}", path.display()))
-}
-
 fn summarize_plan(plan: &Plan) -> PlanSummary {
     let Checkpoint { commit_index, log_size, .. } = plan.checkpoint;
     PlanSummary { epoch: commit_index.get_epoch(), log_size }
-}
-
-/// Fails if the server could not open the files that `user_id` creates in its home.
-pub(crate) fn check_owner(home: &Home, user_id: u32) -> Result<()> {
-    let paths = [home.get_data_directory(), home.get_keys_directory()];
-    let Some((path, metadata)) = paths.iter().find_map(|it| Some((it, it.metadata().ok()?))) else {
-        return Ok(());
-    };
-    let owner_id = metadata.uid();
-    ensure!(
-        owner_id == user_id,
-        "{} belongs to user {owner_id}, but this command runs as user {user_id}; repeat it with \
-         `sudo -u '#{owner_id}'`",
-        path.display()
-    );
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_owner_of_the_data_directory_may_run_a_step() {
-        let directory = tempfile::tempdir().unwrap();
-        let home = Home::new(directory.path());
-        std::fs::create_dir(home.get_data_directory()).unwrap();
-        let user_id = rustix::process::geteuid().as_raw();
-        check_owner(&home, user_id).unwrap();
-        let message = check_owner(&home, user_id + 1).unwrap_err().to_string();
-        assert!(message.contains(&format!("sudo -u '#{user_id}'")), "{message}");
-    }
 }

@@ -1,7 +1,7 @@
-//! Finds the receipts that a plan may void. Nothing here reads or writes a file.
+//! Finds the receipts that a plan may void.
 
-use anyhow::{Result, ensure};
-use rampart_server::PlanSummary;
+use super::PlanSummary;
+use anyhow::Result;
 use rampart_types::{Checkpoint, Epoch, Federation, Position, Round, ServerIndex, ServerSet};
 use std::{cmp::Ordering, fmt};
 
@@ -70,6 +70,22 @@ pub(super) struct OwnSignatures {
     pub detached_round: Option<Round>,
     /// The last plan that binds the server, with its checkpoint if that is known.
     pub binding_plan: Option<(PlanSummary, Option<Checkpoint>)>,
+}
+
+/// The refusal of a plan that may void receipts. `discard_after` overrides it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the plan ends at position {planned_size}, and may void receipts:{}\nIf those entries cannot \
+     be recovered, repeat the command with --discard-after {planned_size}",
+    format_list(reasons)
+)]
+pub struct PlanRefusal {
+    pub planned_size: Position,
+    pub reasons: Vec<String>,
+}
+
+fn format_list(reasons: &[String]) -> String {
+    reasons.iter().map(|reason| format!("\n- {reason}")).collect()
 }
 
 /// The reasons against one plan.
@@ -190,13 +206,11 @@ impl PlanConflicts {
             self.messages.truncate(MAX_LISTED_COUNT);
             self.add_conflict(format!("and {} more", count - MAX_LISTED_COUNT));
         }
-        let list: String = self.messages.iter().map(|message| format!("\n- {message}")).collect();
         if count > 0 {
-            ensure!(
-                discard_after == Some(planned_size),
-                "the plan ends at position {planned_size}, and may void receipts:{list}\nIf those \
-                 entries cannot be recovered, repeat the command with --discard-after {planned_size}"
-            );
+            if discard_after != Some(planned_size) {
+                return Err(PlanRefusal { planned_size, reasons: self.messages }.into());
+            }
+            let list = format_list(&self.messages);
             self.warnings.push(format!(
                 "the entries outside the plan, which ends at position {planned_size}, become void:{list}"
             ));

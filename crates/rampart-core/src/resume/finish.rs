@@ -3,28 +3,25 @@
 use super::certificates::collect_certificates;
 use super::conflicts::PlanConflicts;
 use super::exports::Exports;
-use super::files::{Plan, read_file, read_plan, read_server_files, write_file};
+use super::files::{Files, Plan};
 use super::participant::{Participant, apply_excerpts};
 use super::rules::describe_further_entries;
 use super::signatures::PlanQuorum;
-use super::steps::{Resume, StepReport, build_report, list_own_signatures, replay_plan};
-use crate::output::print_diagnostic;
+use super::steps::{list_own_signatures, replay_plan};
+use super::{PLAN_FILE_NAME, ResumeMachine, ResumeStore, ResumeWrite, StepOutcome};
+use crate::{Context, protocol::Commit};
 use anyhow::{Result, ensure};
-use rampart_core::{Context, ledger::LedgerStore, protocol::Commit};
-use rampart_server::Home;
-use rampart_storage::LogStore;
-use rampart_types::{Checkpoint, Epoch, Federation, Position, ServerIndex};
-use std::path::PathBuf;
+use rampart_types::{Checkpoint, Epoch, Position, ServerIndex};
 
-impl Resume {
-    /// Step 5: enters the epoch that a quorum has signed, and stores its first block if this server
-    /// can compute it. Otherwise the server downloads it.
-    pub fn install_epoch(&self, home: &Home) -> Result<StepReport> {
-        let (mut participant, mut store) = Participant::open(home)?;
+impl ResumeMachine<'_> {
+    /// Stores the epoch's first block if this server can compute it. Otherwise the server downloads it.
+    pub(super) fn install_epoch(&self) -> Result<StepOutcome> {
+        let (mut participant, mut store) = Participant::open(self.host)?;
         let context = participant.context.clone();
-        let plan = read_plan(&self.get_plan_path(), &context.federation)?;
+        let files = self.select_files(&context);
+        let plan: Plan = files.read_file(PLAN_FILE_NAME)?;
         let (checkpoint, epoch) = (plan.checkpoint, plan.checkpoint.commit_index.get_epoch());
-        let quorum = PlanQuorum::read(&self.directory, &context, checkpoint)?;
+        let quorum = PlanQuorum::read(files, &context, &plan)?;
         let own_epoch = participant.epochs.epoch.max(participant.get_log_epoch());
         ensure!(
             epoch >= own_epoch,
@@ -32,21 +29,23 @@ impl Resume {
              the files of that epoch, or if no resume has started it, move data/ and epoch.json away"
         );
         ensure!(
-            !has_voided_entries(&participant, &store, checkpoint),
-            "the resume has voided entries of this server, whose log ends at position {}; move {} \
+            !has_voided_entries(&participant, &*store, checkpoint),
+            "the resume has voided entries of this server, whose log ends at position {}; move data/ \
              away and repeat this command",
-            participant.get_log_size(),
-            home.get_data_directory().display()
+            participant.get_log_size()
         );
+        if plan.lineage.final_index.is_some() {
+            return self.install_transition(participant, store, &plan, &quorum);
+        }
         let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
         if participant.get_log_epoch() < epoch {
             let conflicts = self.find_quorum_conflicts(participant, store, &plan, &quorum)?;
             let is_forced = !conflicts.is_empty();
             self.accept_conflicts(conflicts)?;
-            (participant, store) = Participant::open(home)?;
+            (participant, store) = Participant::open(self.host)?;
             if is_forced {
-                participant.write_forced_epoch(epoch)?;
+                participant.writer.write_record(ResumeWrite::ForcedEpoch(epoch))?;
             }
             if own_epoch < epoch || participant.has_entered_by_signing(checkpoint) {
                 let detached = participant.detached_certificate.as_ref();
@@ -75,8 +74,8 @@ impl Resume {
             })?;
             start = (self.execute_commits(&participant, store, own.replay.commits, epoch))
                 .inspect_err(|error| {
-                    print_diagnostic(format_args!(
-                        "warning: {}; the server repairs it after its start",
+                    self.host.report_warning(&format!(
+                        "{}; the server repairs it after its start",
                         error.root_cause()
                     ))
                 })
@@ -85,6 +84,7 @@ impl Resume {
         participant.enter_epoch(&plan)?;
         if let Some(mut start) = start
             && start.shorten_to(checkpoint)
+            && start.find_retiring_index().is_none()
         {
             start.store_block(quorum.signature.clone())?;
         }
@@ -95,49 +95,65 @@ impl Resume {
                 later_plan.epoch, later_plan.log_size
             );
         }
-        let mut report = build_report(checkpoint, None, &advice);
+        let mut report = self.build_outcome(checkpoint, None, &advice);
         if quorum.has_few_intact_signers(&context)
             && quorum.signers != context.federation.members
-            && !self.has_finished_server(&context.federation, checkpoint)
+            && !has_finished_server(files, checkpoint)
         {
-            let path = self.get_finished_path(context.own_index);
+            let name = format_finished_name(context.own_index);
             // The epoch is installed, and one such file from any server suffices.
-            match write_file(&path, &context.federation, &checkpoint) {
+            match files.write_file(&name, &checkpoint) {
                 Ok(()) => {
                     report.message += &format!(
                         " Publish {} for the servers that have not signed.",
-                        path.display()
+                        self.host.describe_file(&name)
                     );
-                    report.published_file = Some(path);
+                    report.published_name = Some(name);
                 }
-                Err(error) => print_diagnostic(format_args!("warning: {error:#}")),
+                Err(error) => self.host.report_warning(&format!("{error:#}")),
             }
         }
         Ok(report)
     }
 
-    fn get_finished_path(&self, server: ServerIndex) -> PathBuf {
-        self.directory.join(format!("finished-{server}.bin"))
-    }
-
-    /// Returns whether a server has entered the epoch of `checkpoint` without all signatures.
-    fn has_finished_server(&self, federation: &Federation, checkpoint: Checkpoint) -> bool {
-        read_server_files(federation, |it| self.get_finished_path(it), read_file::<Checkpoint>)
-            .any(|(_, finished)| finished == checkpoint)
+    /// Stores the final commit that `quorum` has certified, if this server can compute it. That voids
+    /// nothing and starts no epoch, so a signer stays bound until the next members commit or resume (M13).
+    fn install_transition(
+        &self,
+        participant: Participant,
+        store: Box<dyn ResumeStore>,
+        plan: &Plan,
+        quorum: &PlanQuorum,
+    ) -> Result<StepOutcome> {
+        let own = participant.replay_commits(|replay| {
+            apply_excerpts(replay, &plan.excerpts);
+            Ok(())
+        })?;
+        let epoch = plan.checkpoint.commit_index.get_epoch();
+        let start = self.execute_commits(&participant, store, own.replay.commits, epoch)?;
+        ensure!(
+            (start.get_checkpoint(), start.find_retiring_index())
+                == (plan.checkpoint, plan.lineage.final_index),
+            "this server cannot compute the plan's log; start it, and it downloads that log"
+        );
+        start.store_block(quorum.signature.clone())?;
+        let advice = "start the server; unless commits continue, the next members run their own \
+                      resume once they have downloaded the log";
+        Ok(self.build_outcome(plan.get_signed_checkpoint(), None, advice))
     }
 
     /// Returns why the plan may void a receipt although `quorum` has signed it.
     fn find_quorum_conflicts(
         &self,
         participant: Participant,
-        store: LogStore,
+        store: Box<dyn ResumeStore>,
         plan: &Plan,
         quorum: &PlanQuorum,
     ) -> Result<PlanConflicts> {
         let Context { federation, own_index, .. } = &participant.context;
-        let exports = Exports::read(&self.directory, &participant.context);
-        let certificates =
-            collect_certificates(&self.evidence_paths, &participant, &store, &exports)?;
+        let files = self.select_files(&participant.context);
+        let exports = Exports::read(files, &participant.context);
+        let certificates = collect_certificates(self.host, &participant, &*store, &exports)?;
         // The planned log starts with the stored one. Another branch that is longer than that is not noticed.
         let is_prefix = |checkpoint: Checkpoint| {
             let is_stored =
@@ -151,7 +167,7 @@ impl Resume {
         conflicts.check_certificates(&certificates, participant.get_log_epoch(), &is_prefix)?;
         // A quorum of intact signers includes an honest signer of every certificate.
         if quorum.intact_signers.len() < federation.committee.get_quorum() {
-            let (own, exporters) = replay_plan(&participant, plan, &exports)?;
+            let (own, exporters) = replay_plan(&participant, plan, &exports, files)?;
             conflicts.check_own_signatures(&list_own_signatures(&participant, &own), &is_prefix)?;
             let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
             // Only a signature ends signing. Other servers may have certified more after their
@@ -160,11 +176,11 @@ impl Resume {
             if !participant.has_lost_disk(&own) {
                 intact.insert(*own_index);
             }
-            if present != federation.members || !self.has_checked_disks {
+            if present != federation.members || !self.options.has_checked_disks {
                 conflicts.check_lost_disks(federation, present, intact);
             }
             if quorum.needs_own_signature(&participant.context)
-                && !self.has_finished_server(federation, plan.checkpoint)
+                && !has_finished_server(files, plan.checkpoint)
             {
                 conflicts.add_conflict(format!(
                     "only servers {:?} have signed with intact disks, so the others' `finish` needs \
@@ -194,9 +210,22 @@ impl Resume {
     }
 }
 
+fn format_finished_name(server: ServerIndex) -> String {
+    format!("finished-{server}.bin")
+}
+
+/// Returns whether a server has entered the epoch of `checkpoint` without all signatures.
+fn has_finished_server(files: Files, checkpoint: Checkpoint) -> bool {
+    files.read_server_files::<Checkpoint>(format_finished_name).any(|(_, it)| it == checkpoint)
+}
+
 /// Returns whether the stored log contradicts the epoch that starts with `planned`. A shorter log
 /// of another branch of an earlier epoch is not noticed, and halts the server when it connects.
-fn has_voided_entries(participant: &Participant, store: &LogStore, planned: Checkpoint) -> bool {
+fn has_voided_entries(
+    participant: &Participant,
+    store: &dyn ResumeStore,
+    planned: Checkpoint,
+) -> bool {
     let Some(head) = participant.get_head() else { return false };
     if head.commit_index < planned.commit_index {
         return head.log_size >= planned.log_size && head.log_root != planned.log_root;

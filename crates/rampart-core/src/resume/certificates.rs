@@ -3,14 +3,10 @@
 use super::conflicts::{CertificateSource, KnownCertificate};
 use super::exports::Exports;
 use super::participant::Participant;
-use crate::commands::present::read_certificates;
-use anyhow::{Context as _, Result};
-use rampart_core::Context;
-use rampart_core::ledger::{HaltReason, read_stored_evidence};
-use rampart_storage::LogStore;
+use super::{ResumeHost, ResumeStore};
+use crate::ledger::{HaltReason, read_stored_evidence};
+use anyhow::Result;
 use rampart_types::CommitCertificate;
-use rayon::prelude::*;
-use std::path::{Path, PathBuf};
 
 /// A server stores one presented certificate, and the two of a fork.
 pub(super) const MAX_EVIDENCE_COUNT: usize = 3;
@@ -18,7 +14,7 @@ pub(super) const MAX_EVIDENCE_COUNT: usize = 3;
 /// Returns the certificates that the server has stored beside its log.
 pub(super) fn read_own_evidence(
     participant: &Participant,
-    store: &LogStore,
+    store: &dyn ResumeStore,
 ) -> Result<Vec<CommitCertificate>> {
     let epochs = participant.epochs;
     let halt = HaltReason::read_record(store, epochs.followed_epoch.unwrap_or(epochs.epoch))?;
@@ -27,17 +23,20 @@ pub(super) fn read_own_evidence(
     Ok(forked.chain(read_stored_evidence(store)?).collect())
 }
 
-/// Returns the verified certificates of `evidence_paths`, of `participant` and of `exports`.
+/// Returns the verified certificates of the clients, of `participant` and of `exports`.
 pub(super) fn collect_certificates(
-    evidence_paths: &[PathBuf],
+    host: &dyn ResumeHost,
     participant: &Participant,
-    store: &LogStore,
+    store: &dyn ResumeStore,
     exports: &Exports,
 ) -> Result<Vec<KnownCertificate>> {
-    let mut certificates = Vec::new();
-    for path in evidence_paths {
-        certificates.extend(read_evidence_file(path, &participant.context)?);
-    }
+    let evidence = host.read_evidence(&participant.context)?.into_iter();
+    let mut certificates: Vec<_> = evidence
+        .map(|(name, checkpoint)| KnownCertificate {
+            source: CertificateSource::File(name),
+            checkpoint,
+        })
+        .collect();
     let mut add_checkpoints = |source: CertificateSource, checkpoints: &[_]| {
         for &checkpoint in checkpoints {
             let certificate = KnownCertificate { source: source.clone(), checkpoint };
@@ -62,20 +61,4 @@ pub(super) fn collect_certificates(
         add_checkpoints(CertificateSource::Evidence(export.server), &export.evidence);
     }
     Ok(certificates)
-}
-
-/// The operator has chosen the file, so unlike an export it fails the step if it is invalid.
-fn read_evidence_file(path: &Path, context: &Context) -> Result<Vec<KnownCertificate>> {
-    let name = path.display().to_string();
-    let verify = |certificate: CommitCertificate| {
-        (context.verifier.verify_quorum(&certificate.to_statement(), &certificate.quorum))
-            .with_context(|| {
-                format!("{name} has a certificate that is not valid in this federation")
-            })?;
-        Ok(KnownCertificate {
-            source: CertificateSource::File(name.clone()),
-            checkpoint: certificate.checkpoint,
-        })
-    };
-    read_certificates(path)?.into_par_iter().map(verify).collect()
 }

@@ -1,38 +1,53 @@
 //! The files of a resume. All are public, and none is trusted.
 
+use super::ResumeHost;
 use super::certificates::MAX_EVIDENCE_COUNT;
-use crate::output::print_diagnostic;
+use crate::consensus::DagExcerpt;
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_core::consensus::DagExcerpt;
-use rampart_storage::atomic_file::replace_file;
 use rampart_types::{
     Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId, Position,
-    ServerIndex, SignatureShare, Statement, crypto::verify_share, encode,
+    ServerIndex, SignatureShare, Statement, encode,
 };
-use std::{
-    fs, io,
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-};
+use std::{io, ops::RangeInclusive};
 
 const MAGIC: [u8; 8] = *b"RMPTRSUM";
 /// The size limit of a file. 80 uncertified rounds of the default budget take a quarter of it.
-const MAX_FILE_BYTES: u64 = 2 << 30;
+pub const MAX_FILE_BYTES: u64 = 2 << 30;
+/// The name of the plan among the exchanged files.
+pub const PLAN_FILE_NAME: &str = "plan.bin";
 
 /// The contents of a file of a resume.
 pub(super) trait ResumeFile: BorshSerialize + BorshDeserialize {
     /// The format versions that are read. The last one is written.
     const VERSIONS: RangeInclusive<u32>;
+
+    /// Fails if using the contents would take too long.
+    fn check_limits(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 impl ResumeFile for Export {
     const VERSIONS: RangeInclusive<u32> = 5..=5;
+
+    fn check_limits(&self) -> Result<()> {
+        let evidence_count = self.history.evidence.len();
+        ensure!(
+            evidence_count <= MAX_EVIDENCE_COUNT,
+            "it has {evidence_count} certificates as evidence; the limit is {MAX_EVIDENCE_COUNT}"
+        );
+        Ok(self.excerpts.iter().try_for_each(DagExcerpt::check_limits)?)
+    }
 }
 
 impl ResumeFile for Plan {
     /// A home stores its last signed plan, which may be from any release.
-    const VERSIONS: RangeInclusive<u32> = 1..=4;
+    const VERSIONS: RangeInclusive<u32> = 1..=5;
+
+    fn check_limits(&self) -> Result<()> {
+        Ok(self.excerpts.iter().try_for_each(DagExcerpt::check_limits)?)
+    }
 }
 
 impl ResumeFile for PlanSignature {
@@ -91,14 +106,9 @@ pub(super) enum SignerDisk {
 
 impl SignerDisk {
     /// Returns whether `signer` has signed that its disk was intact for the plan of `checkpoint`.
-    pub fn is_intact(
-        &self,
-        federation: &Federation,
-        signer: ServerIndex,
-        checkpoint: Checkpoint,
-    ) -> bool {
+    pub fn is_intact(&self, files: Files, signer: ServerIndex, checkpoint: Checkpoint) -> bool {
         let statement = Statement::IntactDisk(checkpoint);
-        matches!(self, Self::Intact(share) if verify_share(federation, signer, &statement, share))
+        matches!(self, Self::Intact(share) if files.host.verify_share(files.federation, signer, &statement, share))
     }
 }
 
@@ -117,6 +127,9 @@ pub(super) struct PlanLineage {
     pub sources: Vec<PlanSource>,
     /// For each earlier epoch, the size up to which the planned log has that epoch's entries.
     pub epoch_ends: Vec<(Epoch, Position)>,
+    /// Set if the log ends with an uncertified final commit after which other keys sign (M13).
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub final_index: Option<CommitIndex>,
 }
 
 /// A data directory that existed when a plan was computed.
@@ -128,6 +141,13 @@ pub(super) struct PlanSource {
 }
 
 impl Plan {
+    /// Returns the checkpoint that the signers certify. At a final commit that retires their keys it
+    /// is that commit's own, so that they start no epoch which the next members could use again.
+    pub fn get_signed_checkpoint(&self) -> Checkpoint {
+        let commit_index = self.lineage.final_index.unwrap_or(self.checkpoint.commit_index);
+        Checkpoint { commit_index, ..self.checkpoint }
+    }
+
     pub fn find_source(&self, data_id: Option<Digest>) -> Option<&PlanSource> {
         self.lineage.sources.iter().find(|source| Some(source.data_id) == data_id)
     }
@@ -150,81 +170,73 @@ fn read_appended_field<T: BorshDeserialize + Default>(reader: &mut impl io::Read
     if bytes.is_empty() { Ok(T::default()) } else { borsh::from_slice(&bytes) }
 }
 
-/// Creates or replaces a file, atomically and durably.
-pub(super) fn write_file<T: ResumeFile>(
-    path: &Path,
-    federation: &Federation,
+/// The exchanged files, with the federation and the configuration to which they must belong.
+#[derive(Clone, Copy)]
+pub(super) struct Files<'a> {
+    pub host: &'a dyn ResumeHost,
+    pub federation: &'a Federation,
+}
+
+impl Files<'_> {
+    /// Creates or replaces the file `name`.
+    pub fn write_file<T: ResumeFile>(self, name: &str, value: &T) -> Result<()> {
+        (encode_file(value, self.federation.id))
+            .and_then(|bytes| self.host.write_file(name, &bytes))
+            .with_context(|| format!("cannot write {}", self.host.describe_file(name)))
+    }
+
+    /// Reads the file `name`, which must exist.
+    pub fn read_file<T: ResumeFile>(self, name: &str) -> Result<T> {
+        self.read_optional_file(name)?.with_context(|| {
+            format!("cannot read {}: it does not exist", self.host.describe_file(name))
+        })
+    }
+
+    fn read_optional_file<T: ResumeFile>(self, name: &str) -> Result<Option<T>> {
+        let description = self.host.describe_file(name);
+        let decode = |bytes: Vec<u8>| decode_file::<T>(&bytes, self.federation.id);
+        let value = (self.host.read_file(name).and_then(|bytes| bytes.map(decode).transpose()))
+            .with_context(|| format!("cannot read {description}"))?;
+        (value.iter().try_for_each(T::check_limits))
+            .with_context(|| format!("cannot use {description}"))?;
+        Ok(value)
+    }
+
+    /// Iterates over the servers' files. An unreadable one gets a warning and counts as absent, so
+    /// that no server can block a step.
+    pub fn read_server_files<T: ResumeFile>(
+        self,
+        format_name: fn(ServerIndex) -> String,
+    ) -> impl Iterator<Item = (ServerIndex, T)> {
+        self.federation.committee.iter().filter_map(move |server| {
+            let result = self.read_optional_file(&format_name(server));
+            let result =
+                result.inspect_err(|error| self.host.report_warning(&format!("{error:#}")));
+            Some((server, result.ok()??))
+        })
+    }
+}
+
+/// Returns whether `bytes` are a plan of the federation with `federation_id`.
+pub fn is_valid_plan(bytes: &[u8], federation_id: FederationId) -> bool {
+    decode_file::<Plan>(bytes, federation_id).is_ok_and(|plan| plan.check_limits().is_ok())
+}
+
+pub(super) fn encode_file<T: ResumeFile>(
     value: &T,
-) -> Result<()> {
-    let mut bytes = encode(&(MAGIC, *T::VERSIONS.end(), federation.id, value));
+    federation_id: FederationId,
+) -> Result<Vec<u8>> {
+    let mut bytes = encode(&(MAGIC, *T::VERSIONS.end(), federation_id, value));
     bytes.extend(Digest::compute_blake3(&bytes).0);
+    let byte_count = bytes.len() as u64;
     ensure!(
-        bytes.len() as u64 <= MAX_FILE_BYTES,
-        "{} would have {} bytes; the limit is {MAX_FILE_BYTES}",
-        path.display(),
-        bytes.len()
+        byte_count <= MAX_FILE_BYTES,
+        "it would have {byte_count} bytes; the limit is {MAX_FILE_BYTES}"
     );
-    replace_file(path, &bytes[..]).with_context(|| format!("cannot write {}", path.display()))
+    Ok(bytes)
 }
 
-/// Reads a file of `federation`.
-pub(super) fn read_file<T: ResumeFile>(path: &Path, federation: &Federation) -> Result<T> {
-    let read = || {
-        let metadata = fs::metadata(path)?;
-        ensure!(
-            metadata.is_file() && metadata.len() <= MAX_FILE_BYTES,
-            "expected a regular file of at most {MAX_FILE_BYTES} bytes"
-        );
-        decode_file(&fs::read(path)?, federation.id)
-    };
-    read().with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Reads an export whose replay takes bounded time.
-pub(super) fn read_export(path: &Path, federation: &Federation) -> Result<Export> {
-    let export: Export = read_file(path, federation)?;
-    check_excerpts(path, &export.excerpts)?;
-    let evidence_count = export.history.evidence.len();
-    ensure!(
-        evidence_count <= MAX_EVIDENCE_COUNT,
-        "{} has {evidence_count} certificates as evidence; the limit is {MAX_EVIDENCE_COUNT}",
-        path.display()
-    );
-    Ok(export)
-}
-
-/// Reads a plan whose replay takes bounded time.
-pub(super) fn read_plan(path: &Path, federation: &Federation) -> Result<Plan> {
-    let plan: Plan = read_file(path, federation)?;
-    check_excerpts(path, &plan.excerpts)?;
-    Ok(plan)
-}
-
-fn check_excerpts(path: &Path, excerpts: &[DagExcerpt]) -> Result<()> {
-    (excerpts.iter().try_for_each(DagExcerpt::check_limits))
-        .with_context(|| format!("cannot use {}", path.display()))
-}
-
-/// Iterates over the servers' files. An unreadable one gets a warning and counts as absent, so
-/// that no server can block a step.
-pub(super) fn read_server_files<T>(
-    federation: &Federation,
-    get_path: impl Fn(ServerIndex) -> PathBuf,
-    read: fn(&Path, &Federation) -> Result<T>,
-) -> impl Iterator<Item = (ServerIndex, T)> {
-    federation.committee.iter().filter_map(move |server| {
-        let path = Some(get_path(server)).filter(|path| path.exists())?;
-        let result = read(&path, federation);
-        Some((
-            server,
-            result
-                .inspect_err(|error| print_diagnostic(format_args!("warning: {error:#}")))
-                .ok()?,
-        ))
-    })
-}
-
-fn decode_file<T: ResumeFile>(bytes: &[u8], expected_id: FederationId) -> Result<T> {
+pub(super) fn decode_file<T: ResumeFile>(bytes: &[u8], expected_id: FederationId) -> Result<T> {
     ensure!(bytes.starts_with(&MAGIC), "the file is not from `rampart resume`");
     let mut contents = match bytes.split_last_chunk() {
         Some((contents, checksum)) if Digest::compute_blake3(contents).0 == *checksum => contents,

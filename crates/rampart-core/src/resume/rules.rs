@@ -1,4 +1,4 @@
-//! The conditions of a plan that no option overrides. Nothing here reads or writes a file.
+//! The conditions of a plan that no option overrides.
 
 use super::conflicts::KnownCertificate;
 use super::exports::ExportSummary;
