@@ -87,3 +87,12 @@ Both floods ended with over 200 reports of failed checks. The 30 that each repor
 - The remaining hypothesis: beside `f` liars every quorum needs the slowest honest server, which here has lost 60% of its CPU time. Its delay becomes a stall, whose control messages then fill the uplinks:
   23 and 55 GB instead of 7, with 15 and 37 GB retransmitted. Their types were not recorded. The reports of V9 have that size (calculated).
   One machine can test this: those attacks on emulated links, beside one server under `limit_cpu`.
+
+## Fourth question
+
+The stall's cause was V9: one lagging honest server blocked every proposer, and the votes filled the uplinks. Its fix and the new bounds on floods pass in the model and on up to 61 processes.
+The earlier failures appeared only at 400 real servers, where 133 liars and 267 voters set the sizes, so one machine cannot confirm the fixes. The same 200 hosts answer:
+
+1. Do the equivocation attack and the two floods now stay under 5 s? If not, which stage of which server is late? Every server's metrics are sampled every 2 s, and seven hosts are profiled.
+2. Does the cheaper shard encoder restore T1 and T7?
+3. With five servers on a host, where do 1,000 servers spend their time?
