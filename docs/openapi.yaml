@@ -216,6 +216,20 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/AbsenceStatement" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/stripes/{index}:
+    get:
+      operationId: getStripe
+      summary: Read a complete stripe as one binary page
+      parameters:
+        - { name: index, in: path, required: true, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: offset, in: query, description: The number of entries to skip after a page that has ended early., schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/vnd.rampart.entries.v1: {}
+        default: { $ref: "#/components/responses/Error" }
   /v1/days/{day}:
     get:
       operationId: getDay
@@ -733,6 +747,8 @@ components:
             encoded_position: { $ref: "#/components/schemas/Count" }
             first_indexed_position: { $ref: "#/components/schemas/Count" }
             missing_table_position: { $ref: "#/components/schemas/Count" }
+            unmoved_shard_count: { $ref: "#/components/schemas/Count" }
+            unexported_segment_count: { $ref: "#/components/schemas/Count" }
             snapshot:
               type: [object, "null"]
               description: The snapshot that is being downloaded.

@@ -13,6 +13,7 @@ pub mod compact_vertex;
 pub mod control_record;
 pub mod data_directory;
 pub mod evidence;
+pub mod export_segment;
 pub mod fragment_set;
 pub mod http1_request;
 pub mod old_directory;
@@ -64,6 +65,7 @@ pub const TARGETS: &[Target] = list_targets!(
     control_record,
     data_directory,
     evidence,
+    export_segment,
     fragment_set,
     http1_request,
     old_directory,

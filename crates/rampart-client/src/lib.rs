@@ -41,3 +41,5 @@ pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};
 pub use submission::{Refusal, SavedEvent, SubmitOutcome};
 pub use transport::{HttpVersion, TransportConfig};
+#[doc(hidden)]
+pub use transport::{build_tls_config, is_loopback};

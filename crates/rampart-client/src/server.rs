@@ -185,16 +185,34 @@ impl ServerClient {
         wait: Duration,
     ) -> Result<(Labelled<EntryPage>, Duration), ClientError> {
         let path = format!("/v1/entries?from={from}&{limits}&wait_ms={}", wait.as_millis());
-        let request = self.build_get(&path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
+        let (page, duration) = self.fetch_page(&path, wait).await?;
+        if page.body.first_position != from {
+            let reason = format!("page starts at {}; expected {from}", page.body.first_position);
+            return self.attribute_error(Err(ErrorCause::InvalidReply(reason)));
+        }
+        Ok((page, duration))
+    }
+
+    /// Returns the complete stripe with `index` as a page, without its first `offset` entries. A
+    /// stripe of over 4 MiB, or one from a busy server, ends early.
+    pub async fn get_stripe(&self, index: u64, offset: u64) -> Reply<EntryPage> {
+        Ok(self
+            .fetch_page(&format!("/v1/stripes/{index}?offset={offset}"), Duration::ZERO)
+            .await?
+            .0)
+    }
+
+    async fn fetch_page(
+        &self,
+        path: &str,
+        wait: Duration,
+    ) -> Result<(Labelled<EntryPage>, Duration), ClientError> {
+        let request = self.build_get(path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
         let (label, response) = self.send_request(request, wait).await?;
         let start_time = Instant::now();
         let bytes = self.read_body(response, MAX_PAGE_BYTES).await?;
         let page = borsh::from_slice(&bytes).map_err(ErrorCause::from_invalid_reply);
         let page: EntryPage = self.attribute_error(page)?;
-        if page.first_position != from {
-            let reason = format!("page starts at {}; expected {from}", page.first_position);
-            return self.attribute_error(Err(ErrorCause::InvalidReply(reason)));
-        }
         Ok((Labelled { label, body: page }, start_time.elapsed()))
     }
 

@@ -84,18 +84,8 @@ pub(crate) fn build_http_client(
     config: &TransportConfig,
 ) -> reqwest::Result<reqwest::Client> {
     let is_https = url.scheme() == "https";
-    // Reading the system's roots takes milliseconds, which a cleartext client need not spend.
-    let roots =
-        if is_https { SYSTEM_ROOTS.clone() } else { Arc::new(rustls::RootCertStore::empty()) };
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports the default protocol versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let mut builder = reqwest::Client::builder()
-        .tls_backend_preconfigured(tls)
+        .tls_backend_preconfigured(build_tls_config(url))
         .user_agent(concat!("rampart-client/", env!("CARGO_PKG_VERSION")))
         // A lying server must not send the client to another host.
         .redirect(reqwest::redirect::Policy::none())
@@ -114,7 +104,24 @@ pub(crate) fn build_http_client(
     builder.build()
 }
 
-fn is_loopback(url: &Url) -> bool {
+/// Returns the TLS settings for `url`, with the system's roots.
+pub fn build_tls_config(url: &Url) -> rustls::ClientConfig {
+    let is_https = url.scheme() == "https";
+    // Reading the system's roots takes milliseconds, which a cleartext client need not spend.
+    let roots =
+        if is_https { SYSTEM_ROOTS.clone() } else { Arc::new(rustls::RootCertStore::empty()) };
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut tls = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports the default protocol versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    tls
+}
+
+/// Returns whether `url` names this machine, which no proxy can reach.
+pub fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default();
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host == "localhost" || address.is_ok_and(|address| address.is_loopback())

@@ -1,5 +1,6 @@
 //! `config.toml`: the local settings of one server. None of them affects agreement.
 
+use crate::stores::StoreUrl;
 use rampart_core::consensus::ConsensusConfig;
 use rampart_core::ledger::control::VotePolicy;
 use rampart_storage::StorageConfig;
@@ -124,6 +125,10 @@ pub struct Config {
     /// Sets [`VotePolicy::followed_members`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub vote_with: BTreeSet<rampart_types::MemberId>,
+    /// The directory or S3 prefix to which shards move from `data/`.
+    pub shard_store_url: Option<String>,
+    /// The directory or S3 prefix that gets a copy of every sealed segment.
+    pub export_url: Option<String>,
     /// Has no effect. Files that release 0.3.0 has written may have it.
     #[serde(skip_serializing)]
     pub write_payload_once: Option<bool>,
@@ -159,6 +164,8 @@ pub enum ConfigError {
     SignatureBackend(UnsupportedBackend),
     #[error("upstreams is invalid: {0}")]
     InvalidUpstreams(String),
+    #[error("{0} is invalid: {1:#}")]
+    InvalidStoreUrl(&'static str, anyhow::Error),
     #[error("peers lists {actual} addresses; expected {expected}, one for each genesis server")]
     PeerCount { expected: usize, actual: usize },
 }
@@ -209,6 +216,8 @@ impl Config {
             vote_absent_days: None,
             vote_version_percent: None,
             vote_with: BTreeSet::new(),
+            shard_store_url: None,
+            export_url: None,
             write_payload_once: None,
             confirm_intact: None,
             log_format: None,
@@ -257,7 +266,24 @@ impl Config {
         }
         config.select_signature_backend()?;
         config.validate_upstreams()?;
+        config.parse_store_urls()?;
         Ok(config)
+    }
+
+    /// Returns `shard_store_url` and `export_url`. Serde would quote an invalid one, with its secrets.
+    pub(crate) fn parse_store_urls(
+        &self,
+    ) -> Result<(Option<StoreUrl>, Option<StoreUrl>), ConfigError> {
+        let parse_url = |name, text: &Option<String>| {
+            text.as_deref()
+                .map(str::parse)
+                .transpose()
+                .map_err(|it| ConfigError::InvalidStoreUrl(name, it))
+        };
+        Ok((
+            parse_url("shard_store_url", &self.shard_store_url)?,
+            parse_url("export_url", &self.export_url)?,
+        ))
     }
 
     /// Checks the number and the form of `upstreams`. A repeated one would count twice in a majority.
@@ -467,6 +493,16 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
     ),
     ("api_refused_accounts", "[]", "The hex keys of accounts whose events this server refuses."),
+    (
+        "shard_store_url",
+        "\"file:///mnt/shards\"",
+        "A directory or an S3 prefix for this member's shards. Default: data/.",
+    ),
+    (
+        "export_url",
+        "\"s3://bucket/export?endpoint=https://s3.example.org\"",
+        "A directory or an S3 prefix for a copy of the sealed log. Default: none.",
+    ),
     ("vote_absent_days", "30", "Vote to remove members that are absent this long. 0: never."),
     ("vote_version_percent", "90", "Vote for a version that this share of members has. 0: never."),
     ("vote_with", "[]", "Vote as most of the members with these IDs have voted, 3 days later."),

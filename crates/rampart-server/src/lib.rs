@@ -24,6 +24,7 @@ mod pool;
 mod prover;
 mod rollback_detector;
 mod server;
+pub mod stores;
 mod supervision;
 mod upstream;
 mod version;

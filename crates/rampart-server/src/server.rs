@@ -340,11 +340,12 @@ fn start_ledger(
     drivers: &Arc<Drivers>,
     handle: &ServerHandle,
     home: Home,
-    (log_store, known_transitions): (LogStore, Vec<Transition>),
+    (mut log_store, known_transitions): (LogStore, Vec<Transition>),
     maintenance: LogMaintenance,
     application: Option<Box<dyn Application>>,
     wrap_ledger: Option<MachineWrapper<LedgerMachine>>,
 ) -> Result<JoinHandle<()>> {
+    crate::stores::start_stores(handle, &home, &mut log_store)?;
     let context = handle.get_context().clone();
     let config = handle.get_config().build_consensus_config(context.federation.committee);
     let ledger_config = LedgerConfig {

@@ -3,11 +3,12 @@
 use crate::{
     AccountFile, DirectorySecret, Disk, LogMaintenance, LogReader, LogStore, StorageConfig, Wal,
     checksum::{append_checksum, compute_file_seed, read_file, strip_checksum, write_file},
-    log::{LogOptions, recover_log},
-    read_live_directory,
+    log::{LogOptions, RecoveredLog, recover_log},
+    read_live_directory, remove_temporary_objects,
     unreadable_pages::{PAGE_BYTES, ZeroFillDisk},
 };
 use rampart_core::ledger::StoreError;
+use rampart_core::ledger::control::{ControlState, read_control_state};
 use rampart_core::protocol::WalContents;
 use rampart_types::{Epoch, Federation, FederationId, encode};
 use std::{io, sync::Arc};
@@ -89,6 +90,7 @@ pub fn open_storage(
     let _retry_scope = disk.enter_retry_scope();
     // A crashed process may have left directory changes that are visible but not durable.
     disk.sync_directory()?;
+    remove_temporary_objects(&*disk, &["shard-", "table-", "snapshot-", "chunk-"])?;
     let files = disk.list_files()?;
     let is_new = files.contains_key(NEW_SERVER_FILE_NAME);
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(seed));
@@ -137,6 +139,29 @@ pub fn open_log_read_only(
     federation: &Federation,
     accounts: AccountFile,
 ) -> Result<LogReader, OpenError> {
+    let log = recover_read_only_log(disk, federation, accounts)?;
+    let mut reader = log.store.create_reader();
+    reader.doubt_cause = log.doubt_cause.map(Into::into);
+    Ok(reader)
+}
+
+/// Returns the control state at the end of the log, without modifying the directory.
+pub fn read_stored_control_state(
+    disk: Arc<dyn Disk>,
+    federation: &Federation,
+) -> Result<Arc<ControlState>, OpenError> {
+    read_live_directory(&*disk, |_| {
+        let log = recover_read_only_log(disk.clone(), federation, AccountFile::default())?;
+        read_control_state(federation, &log.store)
+            .map_err(|it| OpenError::DamagedLog(it.to_string()))
+    })
+}
+
+fn recover_read_only_log(
+    disk: Arc<dyn Disk>,
+    federation: &Federation,
+    accounts: AccountFile,
+) -> Result<RecoveredLog, OpenError> {
     let disk = Arc::new(ZeroFillDisk::new(disk));
     check_format_file(&*disk, federation)?;
     let is_new = disk.list_files()?.contains_key(NEW_SERVER_FILE_NAME);
@@ -149,9 +174,7 @@ pub fn open_log_read_only(
             recover_log(LogOptions { disk, federation, accounts, secret, config, is_writable })?;
         log.loss_cause.clone().map_or(Ok(log), |cause| Err(OpenError::DamagedLog(cause)))
     })?;
-    let mut reader = log.store.create_reader();
-    reader.doubt_cause = log.doubt_cause.filter(|_| !is_new).map(Into::into);
-    Ok(reader)
+    Ok(RecoveredLog { doubt_cause: log.doubt_cause.filter(|_| !is_new), ..log })
 }
 
 /// Durably marks a directory as one of `federation` in the format `version`.

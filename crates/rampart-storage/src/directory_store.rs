@@ -2,11 +2,13 @@
 
 use crate::disk::remove_file_if_present;
 use crate::{Disk, DiskFile};
+use parking_lot::Mutex;
 use rampart_core::ledger::{ObjectStore, ObjectWriter};
 use std::{io, ops::Range, sync::Arc};
 
 /// A writer syncs after this many bytes, so that no large fsync delays those of the logs.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// Keeps its objects out of the page cache, so each read comes from the device.
 pub struct DirectoryStore(pub Arc<dyn Disk>);
@@ -15,14 +17,37 @@ struct FileWriter {
     disk: Arc<dyn Disk>,
     file: Arc<dyn DiskFile>,
     name: String,
+    temporary_name: String,
     length: u64,
     synced_length: u64,
     is_committed: bool,
 }
 
-/// The next writer of `name` overwrites the temporary file of a crash.
-fn format_temporary_name(name: &str) -> String {
-    format!("{name}.tmp")
+/// Removes the unfinished objects of earlier processes whose names start with one of `prefixes`.
+pub fn remove_temporary_objects(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
+    let is_selected = |name: &String| {
+        name.ends_with(TEMPORARY_SUFFIX) && prefixes.iter().any(|prefix| name.starts_with(prefix))
+    };
+    disk.list_files()?
+        .into_keys()
+        .filter(is_selected)
+        .try_for_each(|it| remove_file_if_present(disk, &it))
+}
+
+/// Creates a file that no other writer of `name` uses, and returns it with its name.
+fn create_temporary_file(disk: &dyn Disk, name: &str) -> io::Result<(Arc<dyn DiskFile>, String)> {
+    static CREATION_LOCK: Mutex<()> = Mutex::new(());
+    let (_guard, mut writer_index) = (CREATION_LOCK.lock(), 0);
+    loop {
+        let name = format!("{name}.{writer_index}{TEMPORARY_SUFFIX}");
+        match disk.open_file_read_only(&name) {
+            Ok(_) => writer_index += 1,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok((disk.create_file(&name)?, name));
+            }
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 impl ObjectStore for DirectoryStore {
@@ -41,12 +66,13 @@ impl ObjectStore for DirectoryStore {
     }
 
     fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>> {
-        let file = self.0.create_file(&format_temporary_name(name))?;
+        let (file, temporary_name) = create_temporary_file(&*self.0, name)?;
         let (disk, name) = (self.0.clone(), name.to_owned());
         Ok(Box::new(FileWriter {
             disk,
             file,
             name,
+            temporary_name,
             length: 0,
             synced_length: 0,
             is_committed: false,
@@ -58,7 +84,12 @@ impl ObjectStore for DirectoryStore {
     }
 
     fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
-        Ok(self.0.list_files()?.into_keys().filter(|name| name.starts_with(prefix)).collect())
+        Ok(self
+            .0
+            .list_files()?
+            .into_keys()
+            .filter(|name| name.starts_with(prefix) && !name.ends_with(TEMPORARY_SUFFIX))
+            .collect())
     }
 }
 
@@ -83,7 +114,7 @@ impl ObjectWriter for FileWriter {
 
     fn commit_object(mut self: Box<Self>) -> io::Result<()> {
         self.sync_file()?;
-        self.disk.rename_file(&format_temporary_name(&self.name), &self.name)?;
+        self.disk.rename_file(&self.temporary_name, &self.name)?;
         self.is_committed = true;
         self.disk.sync_directory()
     }
@@ -91,9 +122,9 @@ impl ObjectWriter for FileWriter {
 
 impl Drop for FileWriter {
     fn drop(&mut self) {
-        // This frees the space after a full disk. If it fails, the next writer replaces the file.
+        // This frees the space after a full disk. If it fails, the next start removes the file.
         if !self.is_committed {
-            _ = self.disk.remove_file(&format_temporary_name(&self.name));
+            _ = self.disk.remove_file(&self.temporary_name);
         }
     }
 }

@@ -31,7 +31,7 @@ mod wal;
 pub use accounts::*;
 pub use config::StorageConfig;
 pub use data_directory::*;
-pub use directory_store::DirectoryStore;
+pub use directory_store::{DirectoryStore, remove_temporary_objects};
 pub use disk::{Disk, DiskFile};
 pub use file_disk::FileDisk;
 pub use live_directory::read_live_directory;

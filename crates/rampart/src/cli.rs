@@ -3,7 +3,7 @@
 use crate::ceremony;
 use crate::commands::{
     audit, cluster, confirm_intact, demo, erase, keygen, member, migrate, present, proposal, sign,
-    status, submit, tail, verify,
+    status, storage, submit, tail, verify,
 };
 use crate::output::{Output, parse_arguments};
 use crate::resume;
@@ -77,6 +77,9 @@ enum Command {
     Tail(tail::TailArguments),
     /// Check a whole stored log: tree, certificates, signatures, verdicts and day proofs
     Audit(audit::AuditArguments),
+    /// Restore shards, and verify an export
+    #[command(subcommand)]
+    Storage(storage::StorageCommand),
 }
 
 /// Runs the command in this process's arguments and returns its exit code.
@@ -124,6 +127,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::Status(arguments) => block_on(status::run_status(&arguments, output))?,
         Command::Tail(arguments) => return block_on(tail::run_tail(&arguments, output)),
         Command::Audit(arguments) => audit::run_audit(arguments, output)?,
+        Command::Storage(command) => storage::run_storage(command, output)?,
     }
     Ok(ExitCode::SUCCESS)
 }

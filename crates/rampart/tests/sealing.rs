@@ -1,5 +1,9 @@
 //! Real servers seal segments, and join from snapshots.
 
+#[path = "sealing/s3.rs"]
+mod s3;
+#[path = "sealing/stores.rs"]
+mod stores;
 mod support;
 
 use rampart_client::{ClientError, EntryQuery, FederationClient, ServerClient, SubmitOutcome};

@@ -11,7 +11,7 @@ pub trait ObjectStore: Send + Sync {
     /// if it does not exist.
     fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>>;
 
-    /// Starts an object. No other writer of `name` may exist.
+    /// Starts an object. Of concurrent writers of `name`, the last to commit replaces the others.
     fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>>;
 
     /// Removes an object if it exists. A crash may undo that.

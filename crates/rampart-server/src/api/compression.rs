@@ -1,7 +1,7 @@
-//! Compresses long JSON replies for clients that accept gzip.
+//! Compresses stripes and long JSON replies for clients that accept gzip.
 
 use super::reply::{ApiResult, JSON_MEDIA_TYPE, Reply, ReplyBody};
-use super::{Api, request::Request, shares::RequestClass};
+use super::{Api, request::Request, route::Route, shares::RequestClass};
 use flate2::{Compression, write::GzEncoder};
 use std::io::Write;
 
@@ -26,7 +26,8 @@ pub(super) async fn compress_reply(api: &Api, request: &Request, reply: Reply) -
         ReplyBody::Whole(bytes)
             if request.head.accepts_gzip
                 && matches!(lease.class, RequestClass::LivePage | RequestClass::History)
-                && reply.media_type == JSON_MEDIA_TYPE
+                && (reply.media_type == JSON_MEDIA_TYPE
+                    || matches!(request.route, Route::Stripe))
                 && bytes.len() >= MIN_COMPRESSED_BYTES =>
         {
             bytes.clone()

@@ -34,11 +34,13 @@ mod slot_map;
 mod snapshot;
 mod status;
 mod stream;
+mod stripes;
 mod submission_queue;
 mod sync;
 mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
+pub(crate) use pages::read_page;
 pub use transport::{ApiListeners, bind_unix_listener, build_stream_runtime};
 #[doc(hidden)]
 pub use transport::{Http1Request, read_http1_requests};

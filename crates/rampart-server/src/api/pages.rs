@@ -11,7 +11,7 @@ use rampart_types::api::{
     BINARY_ENTRIES_MEDIA_TYPE, BINARY_MATCHES_MEDIA_TYPE, EntriesReply, EntryFilter, EntryPage,
     ErrorReply, JsonEntry, Label, MAX_PAGE_ENTRY_COUNT, MatchPage, Order, list_multiproof_ranges,
 };
-use rampart_types::{Digest, Entry, MAX_EVENT_BYTES, Position, encode};
+use rampart_types::{CommitCertificate, Digest, Entry, MAX_EVENT_BYTES, Position, encode};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -130,16 +130,17 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
     let positions = page.list_positions(snapshot.position.min(page.from + (page.limit - 1)));
     let (entry_count, job_lease) = (count_positions(&positions) as usize, lease.clone());
     lease.start_page();
-    let read_page = move |log: &LogReader| {
+    let read_reply = move |log: &LogReader| {
         let max_bytes = compute_page_bytes(&job_lease).min(page.max_bytes);
         if page.is_binary {
-            let bytes = encode_binary_page(log, &snapshot, positions, max_bytes)?;
+            let certificate = snapshot.certificate.as_deref().cloned();
+            let bytes = encode(&read_page(log, certificate, positions, max_bytes)?);
             return Ok(reply::build_reply(snapshot.get_label(), BINARY_ENTRIES_MEDIA_TYPE, bytes));
         }
         let entries = log.read_entries(positions, max_bytes)?;
         Ok(build_json_page(snapshot.get_label(), &entries, page.from + entries.len() as u64))
     };
-    api.read_entries(lease.class, lease, entry_count, read_page).await
+    api.read_entries(lease.class, lease, entry_count, read_reply).await
 }
 
 /// At the end of the log, an ascending page waits until `deadline` for its first match.
@@ -229,27 +230,28 @@ fn build_json_page(label: Label, entries: &[Entry], next: Position) -> reply::Re
 /// Returns the multiproof of the ascending `leaf_indexes`, which is empty without any.
 fn prove_leaves(
     log: &LogReader,
-    snapshot: &Snapshot,
+    log_size: Position,
     leaf_indexes: &[u64],
 ) -> Result<Vec<Digest>, StoreError> {
     match leaf_indexes {
         [] => Ok(Vec::new()),
-        _ => log.read_subtree_hashes(&list_multiproof_ranges(snapshot.position.0, leaf_indexes)),
+        _ => log.read_subtree_hashes(&list_multiproof_ranges(log_size.0, leaf_indexes)),
     }
 }
 
-fn encode_binary_page(
+/// Reads a binary page of `positions`, which `certificate` must cover.
+pub(crate) fn read_page(
     log: &LogReader,
-    snapshot: &Snapshot,
+    certificate: Option<CommitCertificate>,
     positions: RangeInclusive<Position>,
     max_bytes: usize,
-) -> Result<Vec<u8>, StoreError> {
+) -> Result<EntryPage, StoreError> {
     let first_position = *positions.start();
     let (encoded_entries, entry_count) = log.read_encoded_entries(positions, max_bytes)?;
     let leaf_indexes: Vec<_> = (first_position.0 - 1..).take(entry_count as usize).collect();
-    let proof = prove_leaves(log, snapshot, &leaf_indexes)?;
-    let certificate = snapshot.certificate.as_deref().cloned();
-    Ok(encode(&EntryPage { first_position, certificate, proof, encoded_entries }))
+    let log_size = certificate.as_ref().map(|it| it.checkpoint.log_size).unwrap_or_default();
+    let proof = prove_leaves(log, log_size, &leaf_indexes)?;
+    Ok(EntryPage { first_position, certificate, proof, encoded_entries })
 }
 
 fn build_match_page(
@@ -261,7 +263,8 @@ fn build_match_page(
     entries.sort_by_key(|entry| entry.position);
     entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
     let positions: Vec<_> = entries.iter().map(|entry| entry.position).collect();
-    let proof = prove_leaves(log, snapshot, &Vec::from_iter(positions.iter().map(|it| it.0 - 1)))?;
+    let proof =
+        prove_leaves(log, snapshot.position, &Vec::from_iter(positions.iter().map(|it| it.0 - 1)))?;
     let certificate = snapshot.certificate.as_deref().cloned();
     let page = MatchPage { next, positions, certificate, proof, encoded_entries: bytes.into() };
     Ok(reply::build_reply(snapshot.get_label(), BINARY_MATCHES_MEDIA_TYPE, encode(&page)))

@@ -4,7 +4,8 @@ use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
 use super::{
-    Api, dashboard, events, evidence, membership, metrics, pages, reads, status, stream, sync,
+    Api, dashboard, events, evidence, membership, metrics, pages, reads, status, stream, stripes,
+    sync,
 };
 use http::{Method, Uri};
 use rampart_types::api::{
@@ -29,6 +30,7 @@ pub(super) enum Route {
     ConsistencyProof,
     AbsenceStatement,
     Day,
+    Stripe,
     Account,
     Status,
     Diagnostics,
@@ -67,6 +69,7 @@ impl Route {
             ("/v1/events", id) if !id.is_empty() => Self::Event,
             ("/v1/accounts", key) if !key.is_empty() => Self::Account,
             ("/v1/days", day) if !day.is_empty() => Self::Day,
+            ("/v1/stripes", index) if !index.is_empty() => Self::Stripe,
             ("/v1", "evidence") => Self::Evidence,
             ("/v1", "sync") => Self::Sync,
             ("/v1", "entries") => Self::Entries,
@@ -127,6 +130,7 @@ impl Route {
             Self::Entries if pages::is_live_page(api, head) => RequestClass::LivePage,
             Self::Entries
             | Self::Day
+            | Self::Stripe
             | Self::Diagnostics
             | Self::Genesis
             | Self::Evidence
@@ -158,6 +162,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::ConsistencyProof => reads::get_consistency_proof(api, request).await,
         Route::AbsenceStatement => reads::get_absence_statement(api, request).await,
         Route::Day => reads::get_day(api, request).await,
+        Route::Stripe => stripes::get_stripe(api, request).await,
         Route::Account => reads::get_account(api, request).await,
         Route::Status => Ok(status::get_status(api)),
         Route::Diagnostics => status::get_diagnostics(api, request).await,

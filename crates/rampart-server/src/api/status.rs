@@ -95,6 +95,8 @@ fn get_history_status(api: &Api) -> HistoryStatus {
         encoded_position: ledger.sealing.encoded_size,
         first_indexed_position: api.handle.get_log_reader().get_first_position(),
         missing_table_position: ledger.joining.missing_table_size,
+        unmoved_shard_count: api.handle.0.health.shard_store.get_pending_count(),
+        unexported_segment_count: api.handle.0.health.export.get_pending_count(),
         snapshot: ledger.joining.snapshot,
     }
 }

@@ -249,6 +249,14 @@ impl Diagnosis<'_> {
     }
 
     fn check_sealing(&mut self) {
+        let health = &self.handle.0.health;
+        let reports = [
+            (CauseCode::ShardStoreFailed, &health.shard_store),
+            (CauseCode::ExportFailed, &health.export),
+        ];
+        for (code, error) in reports.map(|(code, report)| (code, report.get_error())) {
+            error.into_iter().for_each(|error| self.add_cause(code, error));
+        }
         let status = self.handle.get_ledger_status();
         if let Some(error) = status.joining.error.clone().or(status.sealing.error.clone()) {
             self.add_cause(CauseCode::SealingDelayed, error);

@@ -8,7 +8,7 @@ mod stall;
 pub(crate) use disk_space::monitor_disk_space;
 pub(crate) use stall::StallDetector;
 
-use crate::{ServerHandle, prover::ChainSpeed, read_clock};
+use crate::{ServerHandle, prover::ChainSpeed, read_clock, stores::StoreReport};
 use parking_lot::Mutex;
 use rampart_core::{Timestamp, ledger::HaltReason, ledger::StoreError};
 use rampart_types::api::{Cause, CauseCode, DiskSpace, ServerState, Severity};
@@ -29,6 +29,8 @@ pub(crate) struct Health {
     pub consensus_step: StallDetector,
     pub ledger_step: StallDetector,
     pub chain_speed: ChainSpeed,
+    pub shard_store: Arc<StoreReport>,
+    pub export: Arc<StoreReport>,
     log_output: Arc<StallDetector>,
     started_at: Timestamp,
     halt: OnceLock<(CauseCode, String)>,

@@ -24,11 +24,7 @@ pub(super) async fn maintain_home(handle: ServerHandle, home: Home, drivers: Arc
         let update = tokio::task::spawn_blocking(move || -> Result<Digest> {
             let latest = chain.get_latest_configuration();
             if latest.digest != stored_digest {
-                let configurations = chain.list_transitions_after(ConfigurationNumber(0)).to_vec();
-                home.write_chain(&ConfigurationsReply {
-                    configuration_number: latest.number,
-                    configurations,
-                })?;
+                home.write_chain(&ConfigurationsReply::from(&*chain))?;
             }
             if let Some(keyring) = &handle.0.keyring
                 && delete_retired_keys(&handle, keyring)?

@@ -20,7 +20,7 @@ mod withheld;
 pub use filters::{FilterIndexer, Matches, SearchLimits};
 pub use maintenance::LogMaintenance;
 pub use reader::LogReader;
-pub(crate) use recovery::{LogOptions, recover_log};
+pub(crate) use recovery::{LogOptions, RecoveredLog, recover_log};
 pub use scrubber::Scrubber;
 pub use store::LogStore;
 pub use withheld::{ErasedEvents, is_erasure_complete};

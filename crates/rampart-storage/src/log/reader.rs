@@ -247,6 +247,12 @@ impl LogReader {
         self.log.withheld.get_revision()
     }
 
+    /// Iterates over the positions from `first_position` on whose bodies the server still requests.
+    pub fn iter_missing_bodies(&self, first_position: Position) -> impl Iterator<Item = Position> {
+        let find_position = |position| self.log.withheld.find_missing_body(position);
+        std::iter::successors(find_position(first_position), move |it| find_position(*it + 1))
+    }
+
     /// Returns the position of the entry that ended `day`.
     pub fn get_day_end_position(&self, day: Day) -> Option<Position> {
         self.log.get_day_end(&self.log.get_served_tip(), day).map(|(position, _)| position)

@@ -124,6 +124,10 @@ define_cause_codes! {
     QuorumMarginLow = "quorum_margin_low", Warning;
     /// The file system of the data directory will soon be full.
     LowDiskSpace = "low_disk_space", Warning;
+    /// The store at `shard_store_url`, or an earlier one, refuses requests or does not answer.
+    ShardStoreFailed = "shard_store_failed", Warning;
+    /// The export at `export_url` cannot be written.
+    ExportFailed = "export_failed", Warning;
     /// The server cannot store its shard or a snapshot, and so submits no `seal` record.
     SealingDelayed = "sealing_delayed", Warning;
     /// An open proposal lacks this member's vote.

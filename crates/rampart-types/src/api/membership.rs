@@ -136,3 +136,12 @@ pub struct ChangeStatus {
     pub abort_day: Day,
     pub change: ConfigurationChange,
 }
+
+impl From<&crate::ConfigurationChain> for ConfigurationsReply {
+    fn from(chain: &crate::ConfigurationChain) -> Self {
+        Self {
+            configuration_number: chain.get_latest_configuration().number,
+            configurations: chain.list_transitions_after(ConfigurationNumber(0)).to_vec(),
+        }
+    }
+}

@@ -51,6 +51,8 @@ pub const MAX_BULK_REQUEST_BYTES: usize = 1 << 20;
 pub const MAX_JSON_REQUEST_BYTES: usize = 40 << 10;
 /// The limit on the number of entries in a page. A larger `limit` is reduced to it.
 pub const MAX_PAGE_ENTRY_COUNT: u64 = 10_000;
+/// A page of a stripe ends with the entry that reaches this size.
+pub const MAX_STRIPE_PAGE_BYTES: usize = 4 << 20;
 /// The limit on `wait_ms`.
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The default of `wait_ms` for a submission.

@@ -106,6 +106,12 @@ pub struct HistoryStatus {
     pub first_indexed_position: Position,
     /// The last position whose stripe table this server has yet to fetch, or 0.
     pub missing_table_position: Position,
+    /// The shards that are not at `shard_store_url` yet.
+    #[serde(default)]
+    pub unmoved_shard_count: u64,
+    /// The sealed segments whose object at `export_url` is missing or outdated.
+    #[serde(default)]
+    pub unexported_segment_count: u64,
     /// The snapshot that is being downloaded.
     pub snapshot: Option<SnapshotDownload>,
 }

@@ -5,11 +5,13 @@ use crate::output::{Output, create_progress_bar};
 use anyhow::{Context as _, Result};
 use indicatif::MultiProgress;
 use rampart_core::ledger::AccountRules;
-use rampart_server::Home;
+use rampart_server::{Home, stores::HistorySource};
 use rampart_storage::audit::{Audit, AuditProgress, AuditStart};
 use rampart_storage::{FileDisk, open_log_read_only, read_live_directory};
+use rampart_types::Position;
 use rampart_types::crypto::{FederationVerifier, verify_genesis_keys};
-use std::{path::PathBuf, sync::Arc};
+use std::sync::{Arc, Mutex};
+use std::{io, ops::RangeInclusive, path::PathBuf};
 
 /// A running server removes its oldest snapshots, so a repeated audit starts at a later one.
 const SKIPPED_SNAPSHOTS_PER_ATTEMPT: usize = 4;
@@ -20,6 +22,9 @@ pub struct AuditArguments {
     /// The server's home directory. The server may be running
     #[arg(long)]
     home: PathBuf,
+    /// Start at genesis, with the pruned entries from an export (file:// or s3://) or an archive's API
+    #[arg(long = "history", value_name = "URL")]
+    history_url: Option<String>,
 }
 
 /// Audits the log and prints what was checked. The first defect is the error.
@@ -33,6 +38,10 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
     let copy = copy_old_log(&home, &federation).with_context(context)?;
     let log_directory = copy.as_ref().map_or(&*data_directory, |copy| copy.path());
     let disk = Arc::new(FileDisk::open_read_only(log_directory).with_context(context)?);
+    let source = arguments.history_url.map(|url| HistorySource::open(&url, &federation));
+    let source = source.transpose()?.map(Mutex::new);
+    let read_history =
+        source.as_ref().map(|source| move |positions| read_history(source, positions));
     let verifier = &FederationVerifier::new(federation.clone())?;
     let report = read_live_directory(&*disk, |attempt_index| {
         let log = open_log_read_only(disk.clone(), &federation, accounts.clone())
@@ -54,8 +63,11 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
                 AuditProgress::DayIterations(count) => day_bar.inc(count),
             },
         };
-        let start =
-            AuditStart::Snapshot { skipped_count: SKIPPED_SNAPSHOTS_PER_ATTEMPT * attempt_index };
+        let skipped_count = SKIPPED_SNAPSHOTS_PER_ATTEMPT * attempt_index;
+        let start = match &read_history {
+            Some(read_history) => AuditStart::Genesis(read_history),
+            None => AuditStart::Snapshot { skipped_count },
+        };
         audit.run_from(start, Box::new(AccountRules::new(parameters))).context("audit failed")
     })?;
     let mut text = format!(
@@ -96,4 +108,16 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         );
     }
     output.print_result(&report, text)
+}
+
+fn read_history(
+    source: &Mutex<HistorySource>,
+    positions: RangeInclusive<Position>,
+) -> io::Result<(bytes::Bytes, u64)> {
+    let result = source.lock().expect("a panic ends the command").read_entries(*positions.start());
+    let mut entries = result.map_err(|error| io::Error::other(format!("{error:#}")))?;
+    entries.retain(|entry| positions.contains(&entry.position));
+    let mut bytes = Vec::new();
+    entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+    Ok((bytes.into(), entries.len() as u64))
 }

@@ -16,6 +16,7 @@ pub mod present;
 pub mod proposal;
 pub mod sign;
 pub mod status;
+pub mod storage;
 pub mod submit;
 pub mod tail;
 mod tail_filters;

@@ -1,0 +1,253 @@
+//! Finds each shard in `data/`, at `shard_store_url` or at an earlier value of that setting.
+//!
+//! A shard is committed to `data/`, so a seal does not wait for a remote store. [`ShardMover`] then
+//! renames it to `NAME.moving`, and removes that file once only the configured store has a copy.
+//! Copies in two stores are therefore equal, or hidden by a newer one in `data/`.
+
+mod mover;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use mover::ShardMover;
+
+use super::StoreUrl;
+use super::ownership::OwnedStore;
+use parking_lot::{Condvar, Mutex};
+use rampart_core::ledger::{ObjectStore, ObjectWriter};
+use rampart_storage::checksum::read_sealed_file;
+use rampart_storage::{DirectoryStore, Disk};
+use std::{collections::BTreeSet, io, ops::Range, sync::Arc, time::Duration};
+
+/// Lists the URL and the marker of each store that may have shards.
+const RECORD_FILE_NAME: &str = "stores";
+const SHARD_PREFIX: &str = "shard-";
+const MOVING_SUFFIX: &str = ".moving";
+/// The longest wait of a call for the first listing of the stores.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The shards of one server. Clones share their state.
+#[derive(Clone)]
+pub struct ShardLocations(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    local: Arc<dyn ObjectStore>,
+    state: Mutex<State>,
+    signal: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// The recorded stores, the newest first.
+    remotes: Vec<Remote>,
+    /// Whether the first attempt to list them has ended.
+    is_started: bool,
+    /// The shards that are being moved or removed.
+    busy_names: BTreeSet<String>,
+    /// Grows after a shard has got a new location, and before it loses the old one.
+    move_count: u64,
+    /// Whether a shard was committed, or a read has failed, since the mover's last pass.
+    is_pass_due: bool,
+}
+
+struct Remote {
+    url: StoreUrl,
+    marker: String,
+    /// The store and its shards, or why they are unknown.
+    listing: Result<(OwnedStore, BTreeSet<String>), String>,
+}
+
+struct LocalWriter {
+    writer: Box<dyn ObjectWriter>,
+    shared: Arc<Shared>,
+}
+
+fn format_moving_name(name: &str) -> String {
+    format!("{name}{MOVING_SUFFIX}")
+}
+
+fn add_url(url: &StoreUrl, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{url}: {error}"))
+}
+
+impl ShardLocations {
+    /// Reads the list of stores in the data directory `disk`. It makes no request.
+    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let rows: Vec<(String, String)> =
+            read_sealed_file(&*disk, RECORD_FILE_NAME)?.unwrap_or_default();
+        let build_remote = |(url, marker): (String, String)| {
+            let url = url.parse().map_err(io::Error::other)?;
+            Ok(Remote { url, marker, listing: Err("it is not listed yet".to_owned()) })
+        };
+        let remotes = rows.into_iter().map(build_remote).collect::<io::Result<Vec<_>>>()?;
+        let state = State { is_started: remotes.is_empty(), remotes, ..State::default() };
+        let local = Arc::new(DirectoryStore(disk.clone()));
+        Ok(Self(Arc::new(Shared { disk, local, state: state.into(), signal: Condvar::new() })))
+    }
+
+    /// Opens the shards for another process than their server, and lists the stores once.
+    pub fn open_beside_server(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let this = Self::open(disk)?;
+        let mut state = this.0.state.lock();
+        for Remote { url, marker, listing } in &mut state.remotes {
+            let mut list_store = || {
+                let store = OwnedStore { objects: url.open_store(None)?, marker: marker.clone() };
+                store.check_marker()?;
+                let names = store.objects.list_objects(SHARD_PREFIX)?.into_iter().collect();
+                *listing = Ok((store, names));
+                Ok(())
+            };
+            list_store().map_err(|error| add_url(url, error))?;
+        }
+        state.is_started = true;
+        drop(state);
+        Ok(this)
+    }
+
+    pub(crate) fn has_remotes(&self) -> bool {
+        !self.0.state.lock().remotes.is_empty()
+    }
+}
+
+impl Shared {
+    /// Returns the result of `select` for the shards of each store. It fails if one is not listed.
+    fn select_remotes<T>(
+        &self,
+        select: impl Fn(&StoreUrl, &OwnedStore, &BTreeSet<String>) -> T,
+    ) -> Vec<io::Result<T>> {
+        let mut state = self.state.lock();
+        self.signal.wait_while_for(&mut state, |it| !it.is_started, LISTING_TIMEOUT);
+        let select_remote = |Remote { url, listing, .. }: &Remote| match listing {
+            Ok((store, names)) => Ok(select(url, store, names)),
+            Err(message) => Err(add_url(url, io::Error::other(message.clone()))),
+        };
+        state.remotes.iter().map(select_remote).collect()
+    }
+
+    /// Returns the stores that have `name`, and an error for each that may have it.
+    fn find_holders(&self, name: &str) -> Vec<io::Result<(StoreUrl, OwnedStore)>> {
+        let select = |url: &StoreUrl, store: &OwnedStore, names: &BTreeSet<String>| {
+            names.contains(name).then(|| (url.clone(), store.clone()))
+        };
+        self.select_remotes(select).into_iter().filter_map(Result::transpose).collect()
+    }
+
+    fn set_stored(&self, store: &OwnedStore, name: &str, is_stored: bool) {
+        let mut state = self.state.lock();
+        state.move_count += 1;
+        let remote = state.remotes.iter_mut().find(|it| it.marker == store.marker);
+        if let Some((_, names)) = remote.and_then(|it| it.listing.as_mut().ok()) {
+            _ = if is_stored { names.insert(name.to_owned()) } else { names.remove(name) };
+        }
+    }
+
+    fn request_pass(&self) {
+        self.state.lock().is_pass_due = true;
+        self.signal.notify_all();
+    }
+
+    /// Runs `operation` while no other thread moves or removes `name`.
+    fn run_exclusively<T>(&self, name: &str, operation: impl FnOnce() -> T) -> T {
+        let mut state = self.state.lock();
+        self.signal.wait_while(&mut state, |it| it.busy_names.contains(name));
+        state.busy_names.insert(name.to_owned());
+        drop(state);
+        let result = operation();
+        self.state.lock().busy_names.remove(name);
+        self.signal.notify_all();
+        result
+    }
+
+    /// Removes `name` from all stores but the one with `kept_marker`.
+    fn remove_remote_copies(&self, name: &str, kept_marker: Option<&str>) -> io::Result<()> {
+        for holder in self.find_holders(name) {
+            let (url, store) = holder?;
+            if Some(store.marker.as_str()) != kept_marker {
+                let result = store.check_marker().and_then(|()| store.objects.remove_object(name));
+                result.map_err(|error| add_url(&url, error))?;
+                self.set_stored(&store, name, false);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_first_copy(&self, name: &str, offsets: &Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        for name in [name, &format_moving_name(name)] {
+            if let Some(bytes) = self.local.read_object(name, offsets.clone())? {
+                return Ok(Some(bytes));
+            }
+        }
+        for holder in self.find_holders(name) {
+            let (url, store) = holder?;
+            // An empty mount point must not pass for a loss.
+            let result = store.objects.read_object(name, offsets.clone()).and_then(|bytes| {
+                if bytes.is_none() { store.check_marker().map(|()| None) } else { Ok(bytes) }
+            });
+            match result.inspect_err(|_| self.request_pass()).map_err(|it| add_url(&url, it))? {
+                Some(bytes) => return Ok(Some(bytes)),
+                None => self.request_pass(),
+            }
+        }
+        Ok(None)
+    }
+
+    fn list_local_names(&self, prefix: &str) -> io::Result<BTreeSet<String>> {
+        let names = self.local.list_objects(prefix)?;
+        Ok(names.iter().map(|it| it.strip_suffix(MOVING_SUFFIX).unwrap_or(it).to_owned()).collect())
+    }
+}
+
+impl ObjectStore for ShardLocations {
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        loop {
+            let move_count = self.0.state.lock().move_count;
+            let bytes = self.0.read_first_copy(name, &offsets)?;
+            if bytes.is_some() || self.0.state.lock().move_count == move_count {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>> {
+        let writer = self.0.local.create_object(name)?;
+        Ok(Box::new(LocalWriter { writer, shared: self.0.clone() }))
+    }
+
+    fn remove_object(&self, name: &str) -> io::Result<()> {
+        // The oldest copy goes first, so that a failure exposes none.
+        self.0.run_exclusively(name, || {
+            self.0.remove_remote_copies(name, None)?;
+            self.0.local.remove_object(&format_moving_name(name))?;
+            self.0.local.remove_object(name)
+        })
+    }
+
+    fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut all_names = BTreeSet::new();
+        // A shard moves in either direction, and a rename can hide it from one listing.
+        for _ in 0..2 {
+            all_names.append(&mut self.0.list_local_names(prefix)?);
+            for names in self.0.select_remotes(|_, _, names| {
+                Vec::from_iter(names.iter().filter(|it| it.starts_with(prefix)).cloned())
+            }) {
+                all_names.extend(names?);
+            }
+        }
+        Ok(all_names.into_iter().collect())
+    }
+}
+
+impl ObjectWriter for LocalWriter {
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.append_bytes(bytes)
+    }
+
+    fn commit_object(self: Box<Self>) -> io::Result<()> {
+        // The mover must not rename an older copy over this one.
+        let mut state = self.shared.state.lock();
+        self.writer.commit_object()?;
+        state.is_pass_due = true;
+        self.shared.signal.notify_all();
+        Ok(())
+    }
+}

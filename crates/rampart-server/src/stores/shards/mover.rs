@@ -1,0 +1,225 @@
+//! Moves every shard to `shard_store_url`, or back to `data/` without that setting.
+
+use super::{
+    RECORD_FILE_NAME, Remote, SHARD_PREFIX, ShardLocations, Shared, add_url, format_moving_name,
+};
+use crate::stores::ownership::{OwnedStore, StoreOwner};
+use crate::stores::transfer::{ObjectReader, copy_object};
+use crate::stores::{RetryDelay, StoreReport, StoreUrl, UploadSettings};
+use rampart_storage::checksum::write_sealed_file;
+use std::time::{Duration, Instant};
+use std::{collections::BTreeSet, io, sync::Arc};
+
+/// An idle mover checks the store and `data/` this often, with one request.
+const CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// A new listing finds objects that others have deleted. It takes a request for 1,000 shards.
+const LISTING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// A pass over an earlier store ends after this time, so that new shards do not fill `data/`.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(30);
+
+pub(crate) struct ShardMover {
+    shared: Arc<Shared>,
+    url: Option<StoreUrl>,
+    owner: StoreOwner,
+    upload: UploadSettings,
+    report: Arc<StoreReport>,
+    /// The store of `url`, once it is claimed and recorded.
+    target: Option<OwnedStore>,
+    listed_at: Instant,
+}
+
+impl ShardMover {
+    pub fn new(
+        locations: &ShardLocations,
+        url: Option<StoreUrl>,
+        (owner, upload): (StoreOwner, UploadSettings),
+        report: Arc<StoreReport>,
+    ) -> Self {
+        let shared = locations.0.clone();
+        Self { shared, url, owner, upload, report, target: None, listed_at: Instant::now() }
+    }
+
+    /// Never returns. An exit of the process at any point loses nothing.
+    pub fn run(mut self) {
+        let mut retry_delay = RetryDelay::default();
+        loop {
+            if retry_delay.handle_result(self.run_pass(), &self.report) {
+                let (shared, mut state) = (&self.shared, self.shared.state.lock());
+                shared.signal.wait_while_for(&mut state, |it| !it.is_pass_due, CHECK_INTERVAL);
+            }
+        }
+    }
+
+    /// Moves what it can, and returns the first error.
+    pub(super) fn run_pass(&mut self) -> io::Result<()> {
+        self.shared.state.lock().is_pass_due = false;
+        let (target_result, earlier_result) = (self.claim_target(), self.list_earlier_stores());
+        self.shared.state.lock().is_started = true;
+        self.shared.signal.notify_all();
+        let names = self.list_unmoved_names()?;
+        self.report.set_pending_count(names.len());
+        target_result?;
+        earlier_result?;
+        let (started_at, mut result, mut pending_count) = (Instant::now(), Ok(()), names.len());
+        for name in &names {
+            match self.shared.run_exclusively(name, || self.move_shard(name)) {
+                Ok(()) => pending_count -= 1,
+                // One unreadable shard must not hold up the others.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => result = Err(error),
+                Err(error) => return Err(error),
+            }
+            self.report.set_pending_count(pending_count);
+            if started_at.elapsed() > MAX_PASS_DURATION {
+                tracing::info!(pending_count, "moving shards");
+                self.shared.request_pass();
+                break;
+            }
+        }
+        result.and(self.forget_empty_stores())
+    }
+
+    fn get_target_marker(&self) -> Option<&str> {
+        self.target.as_ref().map(|it| it.marker.as_str())
+    }
+
+    fn list_store(&self, url: &StoreUrl, marker: Option<&str>) -> io::Result<Remote> {
+        let store = self.owner.claim_store(url, &self.upload, marker)?;
+        let names = store.objects.list_objects(SHARD_PREFIX)?.into_iter().collect();
+        Ok(Remote { url: url.clone(), marker: store.marker.clone(), listing: Ok((store, names)) })
+    }
+
+    /// Keeps `error` for the reads that need the store of `url`, unless that is listed.
+    fn record_error(&self, url: &StoreUrl, error: io::Error) -> io::Error {
+        for remote in self.shared.state.lock().remotes.iter_mut().filter(|it| it.url == *url) {
+            remote.listing.as_mut().err().into_iter().for_each(|it| *it = error.to_string());
+        }
+        add_url(url, error)
+    }
+
+    /// Lists the configured store, and durably records it before it gets a shard.
+    fn claim_target(&mut self) -> io::Result<()> {
+        let Some(url) = &self.url else { return Ok(()) };
+        if let Some(target) = &self.target
+            && self.listed_at.elapsed() < LISTING_INTERVAL
+        {
+            return target.check_marker().map_err(|error| add_url(url, error));
+        }
+        let state = self.shared.state.lock();
+        let marker = state.remotes.iter().find(|it| it.url == *url).map(|it| it.marker.clone());
+        drop(state);
+        let remote =
+            self.list_store(url, marker.as_deref()).map_err(|it| self.record_error(url, it))?;
+        let target = remote.listing.as_ref().ok().map(|(store, _)| store.clone());
+        // An earlier URL with this marker is the same store, and a move would delete the only copy.
+        self.update_remotes(|remotes| {
+            remotes.retain(|it| it.marker != remote.marker);
+            remotes.insert(0, remote);
+        })?;
+        (self.target, self.listed_at) = (target, Instant::now());
+        Ok(())
+    }
+
+    fn list_earlier_stores(&self) -> io::Result<()> {
+        let state = self.shared.state.lock();
+        let is_due = |it: &&Remote| it.listing.is_err() && Some(&it.url) != self.url.as_ref();
+        let remotes = state.remotes.iter().filter(is_due);
+        let remotes: Vec<_> = remotes.map(|it| (it.url.clone(), it.marker.clone())).collect();
+        drop(state);
+        remotes.into_iter().try_for_each(|(url, marker)| {
+            let listed = self.list_store(&url, Some(&marker)).map_err(|error| {
+                io::Error::other(format!("the earlier store {}", self.record_error(&url, error)))
+            })?;
+            let mut state = self.shared.state.lock();
+            if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == marker) {
+                *remote = listed;
+            }
+            Ok(())
+        })
+    }
+
+    fn update_remotes(&self, update: impl FnOnce(&mut Vec<Remote>)) -> io::Result<()> {
+        let mut state = self.shared.state.lock();
+        update(&mut state.remotes);
+        let rows: Vec<_> = state.remotes.iter().map(|it| (it.url.as_str(), &it.marker)).collect();
+        write_sealed_file(&*self.shared.disk, RECORD_FILE_NAME, &rows)
+    }
+
+    fn forget_empty_stores(&self) -> io::Result<()> {
+        let is_empty = |it: &Remote| {
+            Some(it.marker.as_str()) != self.get_target_marker()
+                && it.listing.as_ref().is_ok_and(|(_, names)| names.is_empty())
+        };
+        if !self.shared.state.lock().remotes.iter().any(is_empty) {
+            return Ok(());
+        }
+        self.update_remotes(|remotes| {
+            for Remote { url, .. } in remotes.extract_if(.., |it| is_empty(it)) {
+                tracing::info!(%url, "the earlier shard store is empty, and no longer used");
+            }
+        })
+    }
+
+    /// Returns the shards in `data/` first.
+    fn list_unmoved_names(&self) -> io::Result<Vec<String>> {
+        let mut local_names = self.shared.list_local_names(SHARD_PREFIX)?;
+        if self.url.is_none() {
+            let files = self.shared.disk.list_files()?;
+            local_names.retain(|name| files.contains_key(&format_moving_name(name)));
+        }
+        let earlier_names = self.shared.select_remotes(|url, _, names| {
+            if Some(url) == self.url.as_ref() { BTreeSet::new() } else { names - &local_names }
+        });
+        let earlier_names: BTreeSet<_> = earlier_names.into_iter().flatten().flatten().collect();
+        Ok(local_names.into_iter().chain(earlier_names).collect())
+    }
+
+    fn has_local_file(&self, name: &str) -> io::Result<bool> {
+        Ok(self.shared.local.read_object(name, 0..0)?.is_some())
+    }
+
+    fn move_shard(&self, name: &str) -> io::Result<()> {
+        let (shared, moving_name) = (&self.shared, &format_moving_name(name));
+        if !self.has_local_file(name)? && !self.has_local_file(moving_name)? {
+            let mut holders =
+                shared.find_holders(name).into_iter().collect::<io::Result<Vec<_>>>()?;
+            let Some((url, store)) = holders.pop() else { return Ok(()) };
+            let source = ObjectReader::new(store.objects.clone(), name);
+            let result = copy_object(source, &shared.local, moving_name);
+            match result.or_else(|error| shared.local.remove_object(moving_name).and(Err(error))) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    store.check_marker().map_err(|error| add_url(&url, error))?;
+                    shared.set_stored(&store, name, false);
+                    return Ok(());
+                }
+                result => result.map_err(|error| add_url(&url, error))?,
+            }
+        }
+        let Some((target, url)) = self.target.as_ref().zip(self.url.as_ref()) else {
+            self.restore_local_name(name)?;
+            return shared.remove_remote_copies(name, None);
+        };
+        if self.has_local_file(name)? {
+            shared.disk.rename_file(name, moving_name)?;
+            shared.disk.sync_directory()?;
+        }
+        let source = ObjectReader::new(shared.local.clone(), moving_name);
+        let result =
+            copy_object(source, &target.objects, name).and_then(|()| target.check_marker());
+        result.map_err(|error| add_url(url, error))?;
+        shared.set_stored(target, name, true);
+        shared.remove_remote_copies(name, Some(&target.marker))?;
+        shared.local.remove_object(moving_name)
+    }
+
+    /// Renames `NAME.moving` to `NAME`, unless a newer shard has that name.
+    fn restore_local_name(&self, name: &str) -> io::Result<()> {
+        let (shared, moving_name) = (&self.shared, &format_moving_name(name));
+        let mut state = shared.state.lock();
+        state.move_count += 1;
+        match self.has_local_file(name)? {
+            true => shared.local.remove_object(moving_name)?,
+            false => shared.disk.rename_file(moving_name, name)?,
+        }
+        shared.disk.sync_directory()
+    }
+}

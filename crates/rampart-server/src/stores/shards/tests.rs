@@ -1,0 +1,221 @@
+use super::*;
+use crate::stores::{UploadSettings, ownership::StoreOwner};
+use rampart_storage::FileDisk;
+use rampart_types::{FederationId, MemberId};
+use std::{fs, path::PathBuf};
+
+/// A data directory, beside the directories of its stores.
+struct Fixture(tempfile::TempDir);
+
+impl Fixture {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn start_server(&self, store_name: Option<&str>) -> (ShardLocations, ShardMover) {
+        self.start_as("data", build_owner(), store_name)
+    }
+
+    fn start_as(
+        &self,
+        data_name: &str,
+        owner: StoreOwner,
+        store_name: Option<&str>,
+    ) -> (ShardLocations, ShardMover) {
+        let spool_directory = self.get_path(data_name);
+        fs::create_dir_all(&spool_directory).unwrap();
+        let disk = Arc::new(FileDisk::open_unlocked(&spool_directory).unwrap());
+        let locations = ShardLocations::open(disk).unwrap();
+        let url =
+            store_name.map(|it| format!("file://{}", self.get_path(it).display()).parse().unwrap());
+        let upload = UploadSettings { spool_directory, bytes_per_second: u64::MAX };
+        let mover = ShardMover::new(&locations, url, (owner, upload), Arc::default());
+        (locations, mover)
+    }
+
+    /// Returns a server whose store `first` has two shards.
+    fn fill_first_store(&self) -> (ShardLocations, ShardMover) {
+        let (shards, mut mover) = self.start_server(Some("first"));
+        write_shard(&shards, "shard-0-0", "zero");
+        write_shard(&shards, "shard-1-0", "one");
+        mover.run_pass().unwrap();
+        (shards, mover)
+    }
+
+    fn list_shards(&self, directory_name: &str) -> Vec<String> {
+        let disk = FileDisk::open_read_only(&self.get_path(directory_name)).unwrap();
+        disk.list_files().unwrap().into_keys().filter(|it| it.starts_with(SHARD_PREFIX)).collect()
+    }
+}
+
+fn build_owner() -> StoreOwner {
+    StoreOwner {
+        federation_id: FederationId([1; 32]),
+        member_id: Some(MemberId([1; 32])),
+        purpose: "shards",
+    }
+}
+
+fn write_shard(shards: &ShardLocations, name: &str, text: &str) {
+    let mut writer = shards.create_object(name).unwrap();
+    writer.append_bytes(text.as_bytes()).and(writer.commit_object()).unwrap();
+}
+
+fn read_shard(shards: &ShardLocations, name: &str) -> Option<String> {
+    shards.read_object(name, 0..u64::MAX).unwrap().map(|it| String::from_utf8(it).unwrap())
+}
+
+#[track_caller]
+fn check_shards(shards: &ShardLocations, expected: [&str; 2]) {
+    assert_eq!(shards.list_objects(SHARD_PREFIX).unwrap(), ["shard-0-0", "shard-1-0"]);
+    assert_eq!(["shard-0-0", "shard-1-0"].map(|it| read_shard(shards, it).unwrap()), expected);
+}
+
+#[track_caller]
+fn check_error<T: std::fmt::Debug>(result: io::Result<T>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn shards_follow_each_change_of_the_setting() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    for store_name in [Some("second"), None, Some("first")] {
+        let (shards, mut mover) = fixture.start_server(store_name);
+        mover.run_pass().unwrap();
+        check_shards(&shards, ["zero", "one"]);
+        for name in ["data", "first", "second"] {
+            let expected_count = if name == store_name.unwrap_or("data") { 2 } else { 0 };
+            assert_eq!(fixture.list_shards(name).len(), expected_count, "{name}");
+        }
+        assert_eq!(shards.0.state.lock().remotes.len(), usize::from(store_name.is_some()));
+    }
+}
+
+#[test]
+fn another_url_of_the_same_store_deletes_nothing() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    std::os::unix::fs::symlink(fixture.get_path("first"), fixture.get_path("link")).unwrap();
+    let (shards, mut mover) = fixture.start_server(Some("link"));
+    mover.run_pass().unwrap();
+    check_shards(&shards, ["zero", "one"]);
+    assert_eq!(fixture.list_shards("first").len(), 2);
+}
+
+#[test]
+fn a_wrong_setting_leaves_all_shards_readable() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    for (store_name, expected) in [("missing/shards", "No such file"), ("data", "other contents")] {
+        let (shards, mut mover) = fixture.start_server(Some(store_name));
+        write_shard(&shards, "shard-1-0", "newer");
+        check_error(mover.run_pass(), expected);
+        check_shards(&shards, ["zero", "newer"]);
+        assert_eq!(read_shard(&shards, "shard-2-0"), None);
+    }
+}
+
+#[test]
+fn the_store_of_another_owner_is_refused_and_unchanged() {
+    let fixture = Fixture::new();
+    let (original, _) = fixture.fill_first_store();
+    for (owner, expected) in [
+        (
+            StoreOwner { member_id: Some(MemberId([2; 32])), ..build_owner() },
+            "another server (member-0101",
+        ),
+        (
+            StoreOwner { federation_id: FederationId([2; 32]), ..build_owner() },
+            "another federation",
+        ),
+        (StoreOwner { purpose: "export", ..build_owner() }, "another purpose (shards)"),
+    ] {
+        let (shards, mut mover) = fixture.start_as("other-data", owner, Some("first"));
+        write_shard(&shards, "shard-0-0", "other");
+        check_error(mover.run_pass(), expected);
+        assert_eq!(read_shard(&shards, "shard-1-0"), None);
+        check_shards(&original, ["zero", "one"]);
+    }
+}
+
+#[test]
+fn an_empty_mount_point_is_an_error_and_gets_no_shard() {
+    let fixture = Fixture::new();
+    let running = fixture.fill_first_store();
+    fs::rename(fixture.get_path("first"), fixture.get_path("volume")).unwrap();
+    fs::create_dir(fixture.get_path("first")).unwrap();
+    let mut servers = [running, fixture.start_server(Some("first"))];
+    for (shards, mover) in &mut servers {
+        write_shard(shards, "shard-1-0", "newer");
+        check_error(mover.run_pass(), "not mounted");
+        check_error(shards.read_object("shard-0-0", 0..1), "not mounted");
+        check_error(shards.remove_object("shard-0-0"), "not mounted");
+    }
+    // This also fails unless the mount point is empty.
+    fs::rename(fixture.get_path("volume"), fixture.get_path("first")).unwrap();
+    let [_, (shards, mut mover)] = servers;
+    mover.run_pass().unwrap();
+    check_shards(&shards, ["zero", "newer"]);
+}
+
+#[test]
+fn a_server_without_its_data_directory_finds_its_shards() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    fs::remove_dir_all(fixture.get_path("data")).unwrap();
+    let (shards, mut mover) = fixture.start_server(Some("first"));
+    mover.run_pass().unwrap();
+    check_shards(&shards, ["zero", "one"]);
+}
+
+/// Each case is the files that a crash leaves while `first` has an older copy.
+#[test]
+fn the_newest_copy_wins_after_a_crash_at_any_step_and_any_change_of_the_setting() {
+    let cases: [&[(&str, &str)]; 5] = [
+        &[("data/shard-1-0", "newest")],
+        &[("data/shard-1-0.moving", "newest")],
+        &[("data/shard-1-0", "newest"), ("data/shard-1-0.moving", "newer")],
+        &[("data/shard-1-0.moving", "newest"), ("first/shard-1-0.0.tmp", "new")],
+        &[("data/shard-1-0.moving", "newest"), ("first/shard-1-0", "newest")],
+    ];
+    for (files, store_name) in
+        cases.iter().flat_map(|it| [Some("first"), Some("second"), None].map(|name| (it, name)))
+    {
+        let fixture = Fixture::new();
+        fixture.fill_first_store();
+        files.iter().for_each(|(name, text)| fs::write(fixture.get_path(name), text).unwrap());
+        let (shards, mut mover) = fixture.start_server(store_name);
+        mover.run_pass().unwrap();
+        check_shards(&shards, ["zero", "newest"]);
+        let all_names =
+            ["data", "first"].into_iter().chain(store_name.filter(|it| *it == "second"));
+        assert_eq!(all_names.flat_map(|it| fixture.list_shards(it)).count(), 2, "{files:?}");
+    }
+}
+
+#[test]
+fn reads_and_removals_beside_the_mover_see_the_last_write() {
+    let fixture = Fixture::new();
+    let (shards, mut mover) = fixture.fill_first_store();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for version in (0..150).map(|it| it.to_string()) {
+                write_shard(&shards, "shard-1-0", &version);
+                (0..10).for_each(|_| check_shards(&shards, ["zero", &version]));
+                if version.ends_with('0') {
+                    shards.remove_object("shard-1-0").unwrap();
+                    assert_eq!(read_shard(&shards, "shard-1-0"), None);
+                }
+            }
+        });
+        while !writer.is_finished() {
+            mover.run_pass().unwrap();
+        }
+    });
+}

@@ -1,0 +1,93 @@
+//! Streams over the objects of a store.
+
+use rampart_core::ledger::{ObjectStore, ObjectWriter};
+use std::io::{self, BufRead, Read, Write};
+use std::sync::Arc;
+
+/// The size of one read, which is one paid request.
+const READ_BYTES: u64 = 16 << 20;
+
+/// Reads an object from its start. A missing one is [`io::ErrorKind::NotFound`].
+pub(super) struct ObjectReader {
+    store: Arc<dyn ObjectStore>,
+    name: String,
+    /// `None` after the last read.
+    next_offset: Option<u64>,
+    buffer: io::Cursor<Vec<u8>>,
+}
+
+/// Appends to an object.
+pub(super) struct ObjectSink(pub Box<dyn ObjectWriter>);
+
+impl ObjectReader {
+    pub fn new(store: Arc<dyn ObjectStore>, name: &str) -> Self {
+        Self { store, name: name.to_owned(), next_offset: Some(0), buffer: Default::default() }
+    }
+}
+
+impl BufRead for ObjectReader {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.buffer.fill_buf()?.is_empty()
+            && let Some(offset) = self.next_offset
+        {
+            let bytes = self.store.read_object(&self.name, offset..offset + READ_BYTES)?;
+            let bytes = bytes.ok_or_else(|| {
+                io::Error::new(io::ErrorKind::NotFound, format!("{} is missing", self.name))
+            })?;
+            self.next_offset = (bytes.len() as u64 == READ_BYTES).then_some(offset + READ_BYTES);
+            self.buffer = io::Cursor::new(bytes);
+        }
+        self.buffer.fill_buf()
+    }
+
+    fn consume(&mut self, byte_count: usize) {
+        self.buffer.consume(byte_count)
+    }
+}
+
+impl Read for ObjectReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?;
+        self.buffer.read(buffer)
+    }
+}
+
+impl Write for ObjectSink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.append_bytes(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Passes each part of `source` to `visit`, and returns the hash of all.
+fn hash_parts(
+    mut source: impl BufRead,
+    mut visit: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<blake3::Hash> {
+    let mut hasher = blake3::Hasher::new();
+    while let bytes @ [_, ..] = source.fill_buf()? {
+        visit(bytes)?;
+        let length = bytes.len();
+        hasher.update(bytes);
+        source.consume(length);
+    }
+    Ok(hasher.finalize())
+}
+
+/// Durably stores `source` as `name`, and fails unless `target` then returns the same bytes.
+pub(super) fn copy_object(
+    source: impl BufRead,
+    target: &Arc<dyn ObjectStore>,
+    name: &str,
+) -> io::Result<()> {
+    let mut writer = target.create_object(name)?;
+    let hash = hash_parts(source, |bytes| writer.append_bytes(bytes))?;
+    writer.commit_object()?;
+    if hash_parts(ObjectReader::new(target.clone(), name), |_| Ok(()))? != hash {
+        return Err(io::Error::other(format!("{name} differs when it is read back")));
+    }
+    Ok(())
+}

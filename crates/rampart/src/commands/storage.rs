@@ -1,0 +1,24 @@
+//! `rampart storage`: a server's shards, and exports.
+
+mod import;
+mod verify;
+
+use crate::output::Output;
+use anyhow::Result;
+
+/// The subcommands of `rampart storage`.
+#[derive(clap::Subcommand)]
+pub enum StorageCommand {
+    /// Restore this member's missing and damaged shards from an export or an archive
+    Import(import::ImportArguments),
+    /// Check that an export is complete and certified, with only the genesis file
+    Verify(verify::VerifyArguments),
+}
+
+/// Runs a subcommand.
+pub fn run_storage(command: StorageCommand, output: Output) -> Result<()> {
+    match command {
+        StorageCommand::Import(arguments) => import::run_import(arguments, output),
+        StorageCommand::Verify(arguments) => verify::run_verify(arguments, output),
+    }
+}
