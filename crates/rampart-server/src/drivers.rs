@@ -168,6 +168,7 @@ impl Drivers {
                             self.get_network().set_banned(banned_peers);
                         }
                         self.get_network().set_round_interval(status.round_interval);
+                        self.get_network().set_cpu_state(status.cpu_state);
                         self.handle.publish_consensus_status(status.into())
                     }
                 }

@@ -17,3 +17,14 @@ pub use read_limiter::*;
 pub use request_tracker::*;
 pub use token_bucket::*;
 pub use uplink::*;
+
+/// How short of CPU time a server is. It lowers what peers can make that server read and send (U6).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CpuState {
+    #[default]
+    Sufficient,
+    /// It has lately been busy and behind a quorum, so other servers are better sources.
+    Lagging,
+    /// It needs no vertices, batches or forwards either (Y2).
+    Follower,
+}

@@ -4,7 +4,7 @@
 //! total. Otherwise TCP slows it down. Flooders therefore get the larger of their guarantees and
 //! what the honest peers leave.
 
-use super::{CONTROL_BYTES_PER_ROUND, TokenBucket};
+use super::{CONTROL_BYTES_PER_ROUND, CpuState, TokenBucket};
 use crate::Timestamp;
 use crate::protocol::{MAX_CHUNK_BYTES, Message, ReplyBytes};
 use rampart_types::{ServerIndex, ServerSet};
@@ -25,6 +25,8 @@ const MAX_GUARANTEED_LINK_SHARES: f64 = 1.25;
 const TOTAL_SHARE_OF_AUTHOR_RATES: f64 = 0.8;
 /// The limit on that total in small committees and on slow links.
 const MAX_TOTAL_SHARE_OF_DOWNLINK: f64 = 0.85;
+/// Divides a follower's rates of bytes (U6). Honest peers send it only replies and control messages.
+const FOLLOWER_DIVISOR: f64 = 8.0;
 /// The unused shares of the guaranteed burst at which a flood starts and ends.
 const FLOODING_BALANCE_SHARES: [f64; 2] = [0.3, 0.8];
 /// The limit on the unused credit for requested replies.
@@ -87,6 +89,7 @@ pub struct ReadLimiter {
     /// Counts each peer's consensus messages beyond its replies, at the guaranteed rate. Its credit applies
     /// only within that rate, or each request for history would let it flood for a megabyte.
     unrequested: Vec<TokenBucket>,
+    is_follower: bool,
 }
 
 impl ReadLimiter {
@@ -114,6 +117,20 @@ impl ReadLimiter {
             bytes: create_limit(byte_rate, 2 * byte_rate as usize, total_byte_rate),
             reply_credits: vec![ReplyBytes::default(); server_count],
             unrequested: vec![TokenBucket::new(byte_rate); server_count],
+            is_follower: false,
+        }
+    }
+
+    /// Lowers the rates of bytes while this server is a follower. The guaranteed burst stays.
+    pub fn set_cpu_state(&mut self, state: CpuState, now: Timestamp) {
+        let is_follower = state == CpuState::Follower;
+        if std::mem::replace(&mut self.is_follower, is_follower) == is_follower {
+            return;
+        }
+        let factor = if is_follower { FOLLOWER_DIVISOR.recip() } else { FOLLOWER_DIVISOR };
+        let SharedLimit { guarantees, total, .. } = &mut self.bytes;
+        for bucket in guarantees.iter_mut().chain(&mut self.unrequested).chain([total]) {
+            bucket.set_bytes_per_second(bucket.get_bytes_per_second() * factor, now);
         }
     }
 
@@ -152,8 +169,9 @@ impl ReadLimiter {
         let balance = guarantees[peer.as_usize()].get_balance(*guaranteed_burst, now);
         (balance as f64) < *guaranteed_burst as f64 * share
             && (was_flooding
-                || (self.bytes.get_total_balance(now) as f64)
-                    < total.get_bytes_per_second() * share)
+                || !self.is_follower
+                    && (self.bytes.get_total_balance(now) as f64)
+                        < total.get_bytes_per_second() * share)
     }
 
     /// Charges one frame of `peer`.
@@ -249,6 +267,26 @@ mod tests {
     fn flooders_take_under_a_third_of_the_downlink() {
         let byte_count = measure_flood(128 << 10) * (128 << 10);
         assert!((7_000_000..8_000_000).contains(&byte_count), "{byte_count}");
+    }
+
+    #[test]
+    fn flooders_take_a_tenth_of_the_downlink_of_a_follower_until_it_returns() {
+        let mut limiter = create_limiter();
+        let rates = [(CpuState::Follower, 0), (CpuState::Sufficient, 20)].map(|(state, start)| {
+            limiter.set_cpu_state(state, Duration::from_secs(start));
+            let mut byte_count = 0;
+            for step in 0..2000 {
+                let now = Duration::from_secs(start) + Duration::from_millis(10) * step;
+                for peer in (0..133).map(ServerIndex) {
+                    while limiter.allows_bytes(peer, now) {
+                        limiter.charge_read(peer, 10_000, now);
+                        byte_count += 10_000 * usize::from(step >= 1000);
+                    }
+                }
+            }
+            byte_count / 10
+        });
+        assert!(rates[0] < 2_500_000 && rates[1] > 12_000_000, "{rates:?}");
     }
 
     #[test]

@@ -17,6 +17,8 @@ use std::time::Duration;
 const INITIAL_FAILURE_RATE: f32 = 0.25;
 /// The cost of a certain failure in the ranking of sources, in timeouts.
 const FAILURE_COST_TIMEOUTS: f32 = 4.0;
+/// The cost of a source within its rotation, in timeouts: between those of an untried and a failed one.
+const ROTATION_COST_TIMEOUTS: f32 = 1.5;
 /// The time that a reply is expected to wait on a congested downlink.
 const CONGESTION_DELAY: Duration = Duration::from_millis(500);
 
@@ -74,6 +76,13 @@ struct Source {
     /// A moving average in which a timeout or a refusal is 1 and a timely reply is 0.
     failure_rate: f32,
     outstanding_count: usize,
+    /// The attempt number up to which it ranks lower, because it has been asked.
+    rotation_end: u64,
+}
+
+impl Source {
+    const UNTRIED: Self =
+        Self { failure_rate: INITIAL_FAILURE_RATE, outstanding_count: 0, rotation_end: 0 };
 }
 
 /// The missing items of one kind. Every source is asked in turn, so an honest one is reached, and
@@ -91,6 +100,7 @@ pub struct RequestTracker<Key> {
     sources: Vec<Source>,
     timeout_count: u64,
     attempt_count: u64,
+    rotation_count: u64,
     /// The longest time for which an item without a free source is not examined, and the shortest
     /// between two passes, in half timeouts.
     idle_factor: u32,
@@ -100,7 +110,6 @@ pub struct RequestTracker<Key> {
 impl<Key: Ord + Copy> RequestTracker<Key> {
     /// Starts without items. `seed` is random, so that faulty peers cannot arrange to be asked first.
     pub fn new(committee: Committee, seed: u64) -> Self {
-        let source = Source { failure_rate: INITIAL_FAILURE_RATE, outstanding_count: 0 };
         Self {
             items: BTreeMap::new(),
             deadlines: BTreeSet::new(),
@@ -108,9 +117,10 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             outstanding_count: 0,
             max_congested_count: committee.get_size() / 4 + 1,
             max_burst_count: usize::MAX,
-            sources: vec![source; committee.get_size()],
+            sources: vec![Source::UNTRIED; committee.get_size()],
             timeout_count: 0,
             attempt_count: 0,
+            rotation_count: 0,
             idle_factor: 1,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -118,8 +128,13 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
 
     /// Adds the peer indexes below `peer_count`.
     pub fn add_sources(&mut self, peer_count: usize) {
-        let source = Source { failure_rate: INITIAL_FAILURE_RATE, outstanding_count: 0 };
-        self.sources.resize(peer_count.max(self.sources.len()), source);
+        self.sources.resize(peer_count.max(self.sources.len()), Source::UNTRIED);
+    }
+
+    /// Spreads consecutive attempts over `source_count` sources. A lasting stream of requests would
+    /// otherwise stay with the best few until it exceeds their shares of the uplink, and times out.
+    pub fn set_rotation_count(&mut self, source_count: usize) {
+        self.rotation_count = source_count as u64;
     }
 
     /// For sources that have reported holding their item: the caller calls [`Self::insert`] when an
@@ -275,7 +290,9 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
             for peer in choose_sources(&self.sources, costs, policy, candidates).take(fan_out) {
                 item.awaited.insert(peer);
                 round_trip = round_trip.max(Some(peers.get_bounded_round_trip(peer)));
-                self.sources[peer.as_usize()].outstanding_count += 1;
+                let source = &mut self.sources[peer.as_usize()];
+                source.outstanding_count += 1;
+                source.rotation_end = self.attempt_count + self.rotation_count;
                 requests.push((peer, key));
                 if requests.len() >= self.max_burst_count
                     && requests.iter().filter(|it| it.0 == peer).count() >= self.max_burst_count
@@ -321,8 +338,9 @@ impl<Key: Ord + Copy> RequestTracker<Key> {
     /// different polls and servers over the sources at a similar distance.
     fn draw_costs(&mut self, peers: &PeerTable, policy: &RequestPolicy) -> Vec<f32> {
         let compute_cost = |(source, peer): (&Source, ServerIndex)| {
-            let timeout_count =
-                source.failure_rate * FAILURE_COST_TIMEOUTS + self.random.random_range(0.0..0.25);
+            let timeout_count = source.failure_rate * FAILURE_COST_TIMEOUTS
+                + f32::from(source.rotation_end > self.attempt_count) * ROTATION_COST_TIMEOUTS
+                + self.random.random_range(0.0..0.25);
             peers.get_round_trip(peer).as_secs_f32() + policy.timeout.as_secs_f32() * timeout_count
         };
         self.sources.iter().zip((0..).map(ServerIndex)).map(compute_cost).collect()

@@ -121,6 +121,9 @@ impl EventLoop {
             let interval =
                 self.network.get_round_interval().max(self.context.settings.round_interval);
             self.context.uplink.set_round_interval(interval);
+            let cpu_state = self.network.cpu_state.load();
+            self.context.uplink.set_cpu_state(cpu_state);
+            self.context.limiter.set_cpu_state(cpu_state, self.context.now);
             let is_read_due = self.context.now >= next_read_at;
             if is_read_due {
                 let until = if commands.is_empty() { deadline } else { Timestamp::ZERO };

@@ -29,10 +29,11 @@ pub(crate) use settings::LinkSettings;
 
 use crate::{PeerAddress, generate_seed, mailbox::Mailbox};
 use anyhow::{Context as _, Result};
+use crossbeam_utils::atomic::AtomicCell;
 use event_loop::EventLoop;
 use frame::{SharedMessage, encode_message};
 use handshake::{Connection, Identity};
-use rampart_core::link::{OutgoingMessage, PeerDirectory};
+use rampart_core::link::{CpuState, OutgoingMessage, PeerDirectory};
 use rampart_core::protocol::{Envelope, ReplyBytes};
 use rampart_types::{Federation, MemberId, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -82,6 +83,7 @@ pub(crate) struct Network {
     identity: Arc<Identity>,
     /// The current round interval of consensus.
     round_interval_us: Arc<AtomicU64>,
+    cpu_state: Arc<AtomicCell<CpuState>>,
     connector_tasks: Arc<parking_lot::Mutex<tokio::task::JoinSet<()>>>,
 }
 
@@ -99,6 +101,7 @@ impl Network {
             identity,
             waker: Arc::new(mio::Waker::new(poll.registry(), event_loop::WAKER_TOKEN)?),
             round_interval_us: Arc::default(),
+            cpu_state: Arc::default(),
             connector_tasks: Arc::default(),
         };
         *network.connector_tasks.lock() =
@@ -153,6 +156,11 @@ impl Network {
     /// Scales the delays of reads, and of vertices that wait for their batch, to `interval`.
     pub fn set_round_interval(&self, interval: Duration) {
         self.round_interval_us.store(interval.as_micros() as u64, Relaxed);
+    }
+
+    /// Lowers the limits on reads and replies while this server is short of CPU time.
+    pub fn set_cpu_state(&self, state: CpuState) {
+        self.cpu_state.store(state);
     }
 
     fn get_round_interval(&self) -> Duration {

@@ -407,7 +407,10 @@ impl Simulation {
         {
             self.resubmit_pending_events(server);
         }
-        let view = &mut self.get_process(server).view;
+        let now = self.get_time();
+        let Process { view, uplink, read_limits, .. } = self.get_process(server);
+        uplink.set_cpu_state(status.cpu_state);
+        read_limits.iter_mut().for_each(|it| it.limiter.set_cpu_state(status.cpu_state, now));
         view.has_recovered_disk |= status.is_recovering;
         view.max_pending_vertex_count =
             view.max_pending_vertex_count.max(status.pending_vertex_count);

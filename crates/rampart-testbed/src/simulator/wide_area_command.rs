@@ -148,6 +148,9 @@ pub struct WideAreaArguments {
     /// The pacing interval under light load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     light_round_interval_ms: Option<u64>,
+    /// The limit to which a slow server lengthens the pacing interval.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    max_round_interval_ms: Option<u64>,
     /// The pacing interval without load.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     idle_round_interval_ms: Option<u64>,
@@ -241,6 +244,9 @@ impl WideAreaArguments {
         }
         if let Some(interval_ms) = self.light_round_interval_ms {
             config.light_round_interval = Duration::from_millis(interval_ms);
+        }
+        if let Some(interval_ms) = self.max_round_interval_ms {
+            config.max_round_interval = Duration::from_millis(interval_ms);
         }
         if let Some(interval_ms) = self.idle_round_interval_ms {
             config.idle_round_interval = Duration::from_millis(interval_ms);

@@ -31,7 +31,8 @@ fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
 #[test]
 #[should_panic(expected = "known issue X3")]
 fn slots_are_decided_directly_from_the_first_round_while_liars_cut_off_f_servers() {
-    for seed in [3, 87] {
+    // About half of all seeds have such a decision, so the test runs until the first of them.
+    for seed in [3, 87].into_iter().chain(114_000_000..114_000_016) {
         let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some";
         let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
         let decision_count = report.counters["indirect_decision_count"];

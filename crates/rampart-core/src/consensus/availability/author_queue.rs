@@ -202,12 +202,15 @@ impl AuthorQueue {
                 self.pending[index];
             let acknowledger_count = proposal.count_acknowledgers(view);
             // A vertex overtakes all batches, so its absence shows a lost packet and not a queue.
-            let is_lost = self.pending[index].is_vertex_fetched
-                && acknowledger_count >= committee.get_majority()
-                && !view.peers.is_downlink_congested();
+            let is_vertex_fetched = self.pending[index].is_vertex_fetched;
+            let is_queued = is_vertex_fetched && view.peers.is_downlink_congested();
+            let is_lost =
+                is_vertex_fetched && !is_queued && acknowledger_count >= committee.get_majority();
             let expected_at = in_transit_since + self.estimate_transit_duration(view, proposal);
-            if acknowledger_count >= committee.get_quorum() {
-                fetcher.fetch_urgent(proposal, !self.pending[index].is_vertex_fetched, view.now);
+            if is_queued && view.now < expected_at {
+                continue;
+            } else if acknowledger_count >= committee.get_quorum() {
+                fetcher.fetch_urgent(proposal, !is_vertex_fetched, view.now);
             } else if view.now < expected_at && !is_lost {
                 continue;
             } else if acknowledger_count >= committee.get_majority() {

@@ -281,6 +281,8 @@ pub struct ConsensusStatus {
     pub confirmed_at: Option<Timestamp>,
     /// Whether the server is short of CPU time, and downloads the log instead of voting (Y1).
     pub is_follower: bool,
+    /// The driver gives it to the uplink scheduler and to the limiter of reads.
+    pub cpu_state: crate::link::CpuState,
     /// The peers that report that of themselves.
     pub follower_peers: ServerSet,
     /// The highest round with a quorum of accepted vertices.

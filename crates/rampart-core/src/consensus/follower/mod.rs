@@ -8,4 +8,4 @@ mod tests;
 
 pub use mode::FollowerMode;
 pub use peers::FollowerPeers;
-pub use progress_meter::Progress;
+pub use progress_meter::{Progress, is_acknowledgement_needed};

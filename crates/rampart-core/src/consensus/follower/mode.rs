@@ -3,11 +3,18 @@
 use super::progress_meter::{Progress, ProgressMeter, WindowSummary};
 use crate::Timestamp;
 use crate::consensus::common::BusyTime;
+use crate::link::CpuState;
 use rampart_types::{CommitIndex, Committee, Round, ServerIndex, ServerSet};
 use std::time::Duration;
 
-/// The duration of a shortage after which a server becomes a follower.
+/// The duration of a shortage after which a server becomes a follower, unless its lag still grows.
 const ENTRY_DELAY: Duration = Duration::from_secs(2);
+/// The time without entry after a batch has needed this server. A recall would pause commits for seconds.
+const NEEDED_DURATION: Duration = Duration::from_secs(5);
+/// The duration of [`CpuState::Lagging`] after the last lag. Flooders would otherwise renew that lag at once.
+const LAGGING_DURATION: Duration = Duration::from_secs(10);
+/// The windows in which a follower keeps up before [`CpuState::Follower`]. It has then read its backlog.
+const MIN_TIMELY_WINDOW_COUNT: u64 = 2;
 /// The time without a new certificate after which a follower votes, unless rounds are slower.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time for which a server keeps voting after a quorum last needed it.
@@ -36,6 +43,10 @@ pub struct FollowerMode {
     follower_duration: Duration,
     backoff_reset_at: Timestamp,
     voting_until: Timestamp,
+    needed_until: Timestamp,
+    lagging_until: Timestamp,
+    /// The windows since the entry in which the download has kept up.
+    timely_window_count: u64,
     recalling_peers: ServerSet,
     join_round: Round,
     /// The highest certified index, and when it became known.
@@ -69,6 +80,16 @@ impl FollowerMode {
     /// Returns whether a thread was busy for most of the last window.
     pub fn is_busy(&self) -> bool {
         self.last_window.is_busy
+    }
+
+    /// Returns the state that limits what peers can make this server spend.
+    pub fn get_cpu_state(&self, now: Timestamp) -> CpuState {
+        match self.is_active() {
+            true if self.timely_window_count >= MIN_TIMELY_WINDOW_COUNT => CpuState::Follower,
+            true => CpuState::Lagging,
+            false if now < self.lagging_until => CpuState::Lagging,
+            false => CpuState::Sufficient,
+        }
     }
 
     /// Counts time for which the threads of the two machines were busy.
@@ -106,13 +127,25 @@ impl FollowerMode {
         if progress.certified_index > self.latest_certificate.0 {
             self.latest_certificate = (progress.certified_index, now);
         }
+        if progress.is_needed {
+            self.needed_until = now + NEEDED_DURATION;
+        }
         if let Some(window) = self.meter.add_sample(now, progress) {
             self.last_window = window;
+            self.timely_window_count = if self.is_active() {
+                self.timely_window_count + u64::from(window.is_keeping_up)
+            } else {
+                0
+            };
+            if window.is_lagging {
+                self.lagging_until = now + LAGGING_DURATION;
+            }
             // A backlog delays certificates too, so a window without one only suspends the count.
             if !window.has_shortage {
                 self.shortage_duration = Duration::ZERO;
             } else if window.has_new_certificate {
-                self.shortage_duration += window.duration;
+                self.shortage_duration +=
+                    if window.is_falling_behind { ENTRY_DELAY } else { window.duration };
             }
         }
         let has_timed_out = self.is_active()
@@ -128,7 +161,10 @@ impl FollowerMode {
                 (self.return_at, self.shortage_duration) = (None, Duration::ZERO);
                 self.backoff_reset_at = now + BACKOFF_RESET_DELAY;
             }
-            None if !must_vote && self.shortage_duration >= ENTRY_DELAY => {
+            None if !must_vote
+                && now >= self.needed_until
+                && self.shortage_duration >= ENTRY_DELAY =>
+            {
                 let [min_duration, max_duration] = FOLLOWER_DURATIONS;
                 self.follower_duration = match now < self.backoff_reset_at {
                     true => (self.follower_duration * 2).min(max_duration),

@@ -1,17 +1,23 @@
 //! Measures, in windows of one second, whether execution keeps up and how busy the threads are (Y1).
 
 use crate::Timestamp;
-use crate::consensus::common::BusyTime;
+use crate::consensus::common::{BusyTime, View};
 use rampart_types::CommitIndex;
 use std::time::Duration;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// The lag in commits from which a server is behind, if they also take [`MIN_LAG_DURATION`].
-const MIN_LAG: u64 = 3;
+const MIN_LAG: u64 = 2;
 /// About the lag of a follower on wide-area links. Below it, the mode would gain nothing.
 const MIN_LAG_DURATION: Duration = Duration::from_millis(600);
 /// The share of a window for which a thread is busy in a shortage of CPU time.
-const SHORTAGE_BUSY_SHARE: f64 = 0.7;
+const SHORTAGE_BUSY_SHARE: f64 = 0.5;
+/// The share from which the consensus thread may be what the rounds wait for, so that it shows no lag.
+const SATURATED_BUSY_SHARE: f64 = 0.9;
+/// The longest lag that one window of a shortage causes. A longer one is left from an absence.
+const MAX_NEW_LAG_DURATION: Duration = Duration::from_secs(3);
+/// The age at which a batch shows whose acknowledgements its quorum needs. Most have it after two rounds.
+const NEEDED_ROUND_COUNT: u64 = 6;
 
 /// The state of execution at one poll.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +31,8 @@ pub struct Progress {
     pub round_duration: Duration,
     /// Whether the download replaces live batches (R4).
     pub is_following: bool,
+    /// Whether a recent batch lacks a quorum of acknowledgements without this server's.
+    pub is_needed: bool,
 }
 
 impl Progress {
@@ -46,6 +54,10 @@ pub(super) struct WindowSummary {
     pub duration: Duration,
     /// Whether a busy server was mostly behind, and was not catching up.
     pub has_shortage: bool,
+    /// Whether the lag of that shortage is new, and still at its peak.
+    pub is_falling_behind: bool,
+    /// Whether a busy server has lagged by [`MIN_LAG`] for a quarter of the window, or is saturated.
+    pub is_lagging: bool,
     /// Whether a new certificate has shown that a quorum advances.
     pub has_new_certificate: bool,
     pub is_busy: bool,
@@ -60,9 +72,11 @@ pub(super) struct ProgressMeter {
     started_at: Timestamp,
     initial: Progress,
     sampled_at: Timestamp,
-    is_behind: bool,
+    latest: Progress,
     behind_duration: Duration,
+    lag_duration: Duration,
     min_lag: u64,
+    max_lag: u64,
     busy_time: BusyTime,
 }
 
@@ -74,12 +88,11 @@ impl ProgressMeter {
 
     /// Records `progress`, and returns the summary of the window if that ends at `now`.
     pub fn add_sample(&mut self, now: Timestamp, progress: Progress) -> Option<WindowSummary> {
-        if self.is_behind {
-            self.behind_duration += now.saturating_sub(self.sampled_at);
-        }
-        let lag = progress.get_lag();
-        (self.sampled_at, self.is_behind) = (now, progress.is_behind());
-        self.min_lag = self.min_lag.min(lag);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.sampled_at, now));
+        let (previous, lag) = (std::mem::replace(&mut self.latest, progress), progress.get_lag());
+        self.behind_duration += elapsed * u32::from(previous.is_behind());
+        self.lag_duration += elapsed * u32::from(previous.get_lag() >= MIN_LAG);
+        (self.min_lag, self.max_lag) = (self.min_lag.min(lag), self.max_lag.max(lag));
         let duration = now.saturating_sub(self.started_at);
         if duration < WINDOW_DURATION {
             return None;
@@ -90,14 +103,39 @@ impl ProgressMeter {
         let is_catching_up = self.min_lag >= MIN_LAG && lag + commit_count / 4 < initial.get_lag();
         let is_busy = consensus.max(ledger) > duration.mul_f64(SHORTAGE_BUSY_SHARE);
         let has_shortage = self.behind_duration > duration / 2 && is_busy && !is_catching_up;
-        (self.started_at, self.behind_duration, self.min_lag) = (now, Duration::ZERO, lag);
+        let is_falling_behind = has_shortage
+            && progress.is_behind()
+            && !progress.is_following
+            && lag > initial.get_lag()
+            && lag + 1 >= self.max_lag
+            && lag as f64 <= MAX_NEW_LAG_DURATION.div_duration_f64(progress.round_duration);
+        let is_lagging = is_busy && self.lag_duration > duration / 4
+            || consensus > duration.mul_f64(SATURATED_BUSY_SHARE);
+        (self.started_at, self.min_lag, self.max_lag) = (now, lag, lag);
+        (self.behind_duration, self.lag_duration) = Default::default();
         Some(WindowSummary {
             duration,
             is_busy,
             has_shortage,
+            is_falling_behind,
+            is_lagging,
             has_new_certificate: commit_count > 0,
             is_keeping_up: progress.executed_index >= initial.certified_index,
             ledger_busy_share: ledger.div_duration_f64(duration),
         })
     }
+}
+
+/// Returns whether a batch that `f + 1` peers acknowledge has no quorum without this server, so that
+/// its author would recall a follower. The batches of excluded authors do not count.
+pub fn is_acknowledgement_needed(view: &View) -> bool {
+    let (committee, peers) = (view.get_committee(), view.get_other_servers());
+    view.dag.get_round(view.get_base_round() - NEEDED_ROUND_COUNT).is_some_and(|vertices| {
+        let is_incomplete = |author| {
+            vertices.count_acknowledgers(author) <= committee.get_quorum()
+                && (committee.get_weak_quorum()..committee.get_quorum())
+                    .contains(&(vertices.get_acknowledgers(author) & peers).len())
+        };
+        ((vertices.batch_authors & peers) - view.get_excluded()).iter().any(is_incomplete)
+    })
 }

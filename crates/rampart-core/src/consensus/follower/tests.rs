@@ -1,5 +1,6 @@
 use super::*;
 use crate::consensus::common::BusyTime;
+use crate::link::CpuState;
 use rampart_types::{CommitIndex, Committee, ServerIndex};
 use std::time::Duration;
 
@@ -90,4 +91,41 @@ fn a_recall_needs_f_plus_1_peers_and_outlasts_its_withdrawal_by_60_seconds() {
 fn a_follower_votes_after_4_seconds_without_a_certificate() {
     let mut server = Server::create_follower();
     assert_eq!([(); 4].map(|()| server.advance_second()), [true, true, true, false]);
+}
+
+/// Runs `seconds` in steps of one commit, in which a server with `busy_ms` of 200 executes every
+/// `execution_period`-th commit. Returns the step in which it becomes a follower.
+fn find_entry_step(
+    server: &mut Server,
+    seconds: u64,
+    execution_period: u64,
+    busy_ms: u64,
+) -> Option<u64> {
+    (1..=5 * seconds).find(|step| {
+        let Progress { certified_index, executed_index, .. } = &mut server.progress;
+        *certified_index = *certified_index + 1;
+        *executed_index = *executed_index + u64::from(step % execution_period == 0);
+        let consensus = Duration::from_millis(busy_ms);
+        server.mode.add_busy_time(BusyTime { consensus, ..BusyTime::default() });
+        server.now += Duration::from_millis(200);
+        server.mode.update_mode(server.now, server.progress, Duration::from_secs(1), true);
+        server.mode.is_active()
+    })
+}
+
+#[test]
+fn a_server_at_half_speed_becomes_a_follower_at_a_lag_of_one_second() {
+    assert_eq!(find_entry_step(&mut Server::new(), 10, 2, 120), Some(10));
+}
+
+#[test]
+fn a_server_whose_acknowledgements_a_quorum_needs_stays_a_voter_and_limits_its_replies() {
+    let mut server = Server::new();
+    assert_eq!(find_entry_step(&mut server, 5, 1, 120), None);
+    assert_eq!(server.mode.get_cpu_state(server.now), CpuState::Sufficient);
+    server.progress.is_needed = true;
+    assert_eq!(find_entry_step(&mut server, 20, 2, 120), None);
+    assert_eq!(server.mode.get_cpu_state(server.now), CpuState::Lagging);
+    server.progress.is_needed = false;
+    assert_eq!(find_entry_step(&mut server, 20, 2, 120), Some(25));
 }

@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::consensus::common::ConsensusOutput;
-use crate::link::PACKET_OVERHEAD_BYTES;
+use crate::link::{CpuState, PACKET_OVERHEAD_BYTES};
 use crate::protocol::{ConsensusMessage, Message};
 use rampart_types::ServerIndex;
 
@@ -10,13 +10,17 @@ impl Consensus {
     /// Limits the requests of this poll if the downlink is congested. A download always fills it.
     pub(super) fn limit_requests(&mut self) {
         let is_downloading = self.catch_up.get_target_index() > self.certifier.get_executed_index();
-        // A returning follower's replies wait for its own thread, so more requests would delay them.
+        // The replies for a returning or lagging server wait for its own threads, so more requests would delay them.
         let is_returning = self.follower_mode.was_recently_active(self.view.now)
             && (self.follower_mode.is_busy()
                 || !self.may_propose()
                 || self.network_round > self.view.get_base_round() + 1);
-        let is_congested =
-            is_downloading || is_returning || self.downlink.is_congested(self.view.now);
+        let is_lagging = self.follower_mode.get_cpu_state(self.view.now) == CpuState::Lagging
+            && self.network_round > self.view.get_base_round() + 1;
+        let is_congested = is_downloading
+            || is_returning
+            || is_lagging
+            || self.downlink.is_congested(self.view.now);
         self.view.peers.set_downlink_congested(is_congested);
     }
 

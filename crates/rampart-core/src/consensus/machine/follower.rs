@@ -2,7 +2,7 @@
 
 use super::Consensus;
 use crate::consensus::common::ConsensusOutput;
-use crate::consensus::follower::Progress;
+use crate::consensus::follower::{Progress, is_acknowledgement_needed};
 use crate::protocol::{ConsensusMessage, LedgerRequest, TrafficClass};
 use rampart_types::ServerIndex;
 
@@ -43,6 +43,7 @@ impl Consensus {
             own_vertex_lag: self.own_vertex_lag,
             round_duration: self.view.timing.get_round_duration(),
             is_following: self.catch_up.is_following(),
+            is_needed: self.follower_mode.is_busy() && is_acknowledgement_needed(&self.view),
         };
         let (mode, timeout) =
             (&mut self.follower_mode, self.view.timing.get_paced_commit_timeout());

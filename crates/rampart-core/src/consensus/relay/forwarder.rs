@@ -286,7 +286,8 @@ impl Forwarder {
         let extra_rounds = if mempool.is_congested() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
         let settled_round = find_settled_round(view, &get_available) - extra_rounds;
         let stored_round = stored_round - extra_rounds;
-        let quorum = view.get_committee().get_quorum();
+        let (quorum, majority) =
+            (view.get_committee().get_quorum(), view.get_committee().get_majority());
         let saving_timeout = match self.mode {
             OriginMode::Follower => {
                 (get_forwarding_round(view) * FOLLOWER_TIMEOUT_ROUNDS).min(FOLLOWING_TIMEOUT)
@@ -304,6 +305,15 @@ impl Forwarder {
                 forward.progress = Progress::Acknowledged(view.get_base_round() + 1);
                 self.relays.observe_confirmation(*relay, forward.sent_at);
             }
+            // A majority's batch lacks only slow servers' acknowledgements, which a retry would need too.
+            let settled_round = match forward.progress {
+                Progress::Proposed(round)
+                    if view.dag.count_acknowledgers(round, *relay) >= majority =>
+                {
+                    settled_round - (CONGESTION_TIMEOUT_ROUNDS - extra_rounds)
+                }
+                _ => settled_round,
+            };
             // An avoided author's vertex may never enter the history, whoever acknowledges its batch.
             avoided.contains(*relay)
                 || forward.is_late(view, settled_round, stored_round)

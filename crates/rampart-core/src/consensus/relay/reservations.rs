@@ -19,6 +19,9 @@ const SATURATION_DURATION: Duration = Duration::from_secs(1);
 /// The rate of an origin's refused bytes, as a share of the relay's rate, that counts as a flood.
 /// An honest origin stays below it, because each refusal shrinks its window.
 const MAX_REFUSED_SHARE: f64 = 0.125;
+/// The limit on the time for which a flood counts after its end. It otherwise counts as long as it has
+/// lasted, or a flooder whose link pauses for 2 s would then get all of a relay's spare rate.
+const MAX_FLOOD_SECONDS: f64 = 60.0;
 /// The share of the relay's rate for unreserved forwards while all origins together offer twice
 /// that rate in vain. Flooders get nearly all of it, and it is lost for the drain of a backlog.
 const CONTENDED_SHARE: f64 = 0.0625;
@@ -29,6 +32,8 @@ struct Origin {
     reserved: TokenBucket,
     /// While this bucket is empty, the origin's unreserved forwards are refused.
     refused: TokenBucket,
+    /// The last offer that found a balance in `refused`.
+    compliant_at: Timestamp,
 }
 
 /// The reserved rate of every origin.
@@ -51,7 +56,12 @@ impl Reservations {
     /// Starts without reservations.
     pub fn new(committee: Committee) -> Self {
         let bucket = TokenBucket::new(0.0);
-        let origin = Origin { usage_seconds: 0.0, reserved: bucket, refused: bucket };
+        let origin = Origin {
+            usage_seconds: 0.0,
+            reserved: bucket,
+            refused: bucket,
+            compliant_at: Timestamp::ZERO,
+        };
         Self {
             origins: vec![origin; committee.get_size()],
             usage_seconds: 0.0,
@@ -80,9 +90,14 @@ impl Reservations {
         origin.reserved.set_bytes_per_second(reserved_rate, now);
         origin.refused.set_bytes_per_second(refused_rate, now);
         let refused_burst = (refused_rate * BURST_SECONDS / 2.0).ceil() as usize;
+        let is_compliant = origin.refused.get_balance(refused_burst, now) > 0;
+        if is_compliant {
+            origin.compliant_at = now;
+        }
+        let flood_seconds = (now - origin.compliant_at).as_secs_f64().min(MAX_FLOOD_SECONDS);
         let is_reserved =
             size <= origin.reserved.get_balance((reserved_rate * BURST_SECONDS) as usize, now);
-        let is_flooding = !is_reserved && origin.refused.get_balance(refused_burst, now) == 0;
+        let is_flooding = !is_reserved && !is_compliant;
         self.refused.set_bytes_per_second(2.0 * bytes_per_second, now);
         self.contended.set_bytes_per_second(CONTENDED_SHARE * bytes_per_second, now);
         let total_burst = (2.0 * bytes_per_second) as usize + MAX_EVENT_BYTES;
@@ -101,7 +116,8 @@ impl Reservations {
         if is_flooding || is_limited || !try_accept(priority) {
             // One large event must not look like a flood.
             let charge = if size <= MAX_EVENT_BYTES { size.min(refused_burst / 2) } else { size };
-            charge_bounded(&mut origin.refused, 2 * refused_burst, charge, now);
+            let max_debt = 2 * refused_burst + (refused_rate * flood_seconds) as usize;
+            charge_bounded(&mut origin.refused, max_debt, charge, now);
             if !is_flooding {
                 // A short debt frees new honest origins as soon as each flooder exceeds its own limit.
                 charge_bounded(&mut self.refused, total_burst * 9 / 8, charge, now);
@@ -183,6 +199,24 @@ mod tests {
         let [established_bytes, flooded_bytes] = run_flood(4, 10_000, 20);
         assert_eq!(established_bytes, 700_000);
         assert!(flooded_bytes < 5 * RATE as usize, "{flooded_bytes}");
+    }
+
+    #[test]
+    fn a_flood_counts_as_long_as_it_has_lasted() {
+        // Origin 1 offers 15 KB/s except in `pause_steps`, and the relay is full for the first 8 s.
+        let accepted_counts = [800..1200, 800..1800].map(|pause_steps| {
+            let mut reservations = Reservations::new(Committee::new(400).unwrap());
+            let is_accepted = |step: &u32| {
+                reservations
+                    .offer_forward(STEP * *step, RATE, (ServerIndex(1), 4500), |_| *step > 800)
+            };
+            (0..3000)
+                .step_by(30)
+                .filter(|step| !pause_steps.contains(step))
+                .filter(is_accepted)
+                .count()
+        });
+        assert_eq!(accepted_counts, [0, 40]);
     }
 
     #[test]

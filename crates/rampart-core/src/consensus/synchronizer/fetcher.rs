@@ -27,6 +27,12 @@ const MAX_FAN_OUT: usize = 16;
 const MIN_CONGESTED_REQUEST_COUNT: usize = 128;
 /// The time that a peer is expected to need for sending one vertex.
 const VERTEX_REPLY_DURATION: Duration = Duration::from_micros(100);
+/// The bytes with which an outstanding vertex counts in the ranking of sources, at an equal share of
+/// the uplink. Beside flooders a source grants no more than that share, after about 30 KB.
+const RANKED_VERTEX_BYTES: usize = 400;
+/// The authors in one request for a whole round. Beside flooders, one source would take seconds for
+/// all of them, and each source of a retry would then send them too.
+const AUTHORS_PER_REQUEST: usize = 32;
 /// The limit on the edge groups of one vertex whose parents are requested at a time.
 pub(super) const MAX_REQUESTED_GROUP_COUNT: usize = 4;
 /// The rounds without a requested twin from a peer after which it is asked for the same ones again.
@@ -75,7 +81,8 @@ impl TwinRequests {
 pub struct Fetcher {
     dependencies: RequestTracker<Dependency>,
     claims: BTreeMap<Round, RoundClaims>,
-    rounds: RequestTracker<Round>,
+    /// The rounds that are fetched whole, by the index of each [`AUTHORS_PER_REQUEST`] authors.
+    rounds: RequestTracker<(Round, usize)>,
     /// The earliest time of the next request for overdue vertices.
     overdue_due_at: Timestamp,
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
@@ -127,7 +134,8 @@ impl Fetcher {
             requests.active_at = view.now;
         }
         self.dependencies.accept_reply(Dependency::Slot(vertex.round, vertex.author), sender);
-        self.rounds.accept_reply(vertex.round, sender);
+        let index = vertex.author.as_usize() / AUTHORS_PER_REQUEST;
+        self.rounds.accept_reply((vertex.round, index), sender);
     }
 
     /// Returns whether `sender` has been asked for `dependency` and has not replied yet.
@@ -184,7 +192,7 @@ impl Fetcher {
             // A round above the network round has no quorum yet, so a reference to it is invented.
             Dependency::Slot(round, _)
                 if round > view.get_base_round() + 1
-                    && (self.rounds.contains(round)
+                    && (self.rounds.contains((round, 0))
                         || round > view.authors.get_network_round()) =>
             {
                 ServerSet::EMPTY
@@ -241,12 +249,22 @@ impl Fetcher {
         for ((peer, round), authors) in &slots {
             self.request_gaps(view, effects, pending_set, *peer, (*round, *authors));
         }
-        let policy = build_policy(view, view.get_committee().get_size(), 2);
-        let get_sources = |round| view.authors.find_authors_above(round);
-        for (peer, round) in self.rounds.poll_requests(&view.peers, &policy, view.now, get_sources)
-        {
-            let missing = view.context.federation.members - find_known(view, pending_set, round);
-            *slots.entry((peer, round)).or_default() |= missing;
+        let policy =
+            build_policy(view, view.get_committee().get_size().min(AUTHORS_PER_REQUEST), 2);
+        let find_missing = |(round, index): (Round, usize)| {
+            let [start, end] = [index, index + 1].map(|it| {
+                ServerSet::from_prefix(
+                    (it * AUTHORS_PER_REQUEST).min(view.get_committee().get_size()),
+                )
+            });
+            end - start - find_known(view, pending_set, round)
+        };
+        let get_sources = |key: (Round, usize)| match find_missing(key).is_empty() {
+            true => ServerSet::EMPTY,
+            false => view.authors.find_authors_above(key.0),
+        };
+        for (peer, key) in self.rounds.poll_requests(&view.peers, &policy, view.now, get_sources) {
+            *slots.entry((peer, key.0)).or_default() |= find_missing(key);
         }
         for ((peer, round), authors) in slots {
             request_slots(effects, peer, round, authors);
@@ -377,10 +395,11 @@ impl Fetcher {
         let rounds: Vec<_> = ((base_round.0 + 1..end_round.0).map(Round))
             .filter(|round| find_known(view, pending_set, *round).len() < quorum)
             .collect();
-        self.rounds.retain(|round| rounds.contains(&round));
+        self.rounds.retain(|(round, _)| rounds.contains(&round));
+        let request_count = view.get_committee().get_size().div_ceil(AUTHORS_PER_REQUEST);
         for round in rounds {
-            if !self.rounds.contains(round) {
-                self.rounds.insert(round, view.now);
+            if !self.rounds.contains((round, 0)) {
+                (0..request_count).for_each(|index| self.rounds.insert((round, index), view.now));
             }
         }
         for (round, claims) in self.claims.range(base_round..=base_round + 1) {
@@ -464,10 +483,18 @@ fn send_request(
 /// Returns the policy for requests whose replies have `vertex_count` vertices.
 fn build_policy(view: &View, vertex_count: usize, max_fan_out: usize) -> RequestPolicy {
     let reply_duration = VERTEX_REPLY_DURATION * vertex_count as u32;
+    // A round of a small committee fits the burst that one source grants.
+    let server_count = view.get_committee().get_size();
+    let ranked_bytes = RANKED_VERTEX_BYTES
+        * vertex_count
+        * server_count
+        * usize::from(server_count > AUTHORS_PER_REQUEST);
+    let link_rate = view.timing.get_config().upload_bytes_per_second.max(1) as f64;
     RequestPolicy {
         timeout: view.timing.get_repair_interval() * 2 + reply_duration * 2,
         fan_out: 1..=max_fan_out,
-        reply_duration,
+        reply_duration: Duration::from_secs_f64(ranked_bytes as f64 / link_rate)
+            .max(reply_duration),
         max_outstanding_count: usize::MAX,
         max_requests_per_source: usize::MAX,
     }

@@ -252,6 +252,10 @@ impl Sources {
             };
             let needed = std::mem::take(&mut self.needed[class as usize]);
             let tracker = &mut self.trackers[class as usize];
+            // Beside flooders, this many sources together supply a follower at the peak load (S1).
+            tracker.set_rotation_count(
+                usize::from(self.hedges_early) * self.committee.get_max_faulty() * 2 / 3,
+            );
             tracker.retain(|request| needed.contains(&request));
             // A request that found no free source takes the next one, because it may block the window.
             needed.iter().for_each(|request| tracker.insert(*request, now));

@@ -189,3 +189,18 @@ fn a_reply_postpones_only_the_later_requests_to_its_sender() {
         assert_eq!(tracker.get_timeout_count(), expected_count);
     }
 }
+
+#[test]
+fn a_rotation_spreads_a_stream_of_requests_over_that_many_sources() {
+    let source_counts = [0, 20].map(|rotation_count| {
+        let mut fixture = Fixture::new(100);
+        fixture.tracker.set_rotation_count(rotation_count);
+        let request_key = |key| {
+            let (peer, _) = fixture.request_keys(&[key])[0];
+            assert!(fixture.tracker.accept_reply(key, peer) && fixture.tracker.remove(key));
+            peer
+        };
+        (0..200).map(request_key).collect::<ServerSet>().len()
+    });
+    assert_eq!(source_counts, [1, 20]);
+}

@@ -22,7 +22,7 @@ pub use pacer::{
 pub use reply_charge::MIN_REPLY_BYTES;
 pub use request_queue::{MAX_BATCH_REQUEST_COUNT, MAX_QUEUED_REQUEST_COUNT};
 
-use super::TokenBucket;
+use super::{CpuState, TokenBucket};
 use crate::protocol::{Message, TrafficClass};
 use crate::{LinkEvent, Timestamp};
 use lane::LaneQueue;
@@ -79,6 +79,8 @@ struct Peer<P> {
     reply_usage: u64,
     /// The cost of retransmissions that the next reply adds to `reply_usage`.
     penalty: usize,
+    /// The bytes of omitted batches, which the next replies do not add to `reply_usage`.
+    pause_credit: usize,
     /// Whether a request has been refused since the last answer.
     has_refusal: bool,
     /// The messages that are exempt from the [`ReplyCharge`].
@@ -94,6 +96,7 @@ impl<P: Clone> Peer<P> {
             round_trip: Duration::ZERO,
             reply_usage,
             penalty: 0,
+            pause_credit: 0,
             has_refusal: false,
             vertex_credit,
         }
@@ -224,6 +227,11 @@ impl<P: Clone> UplinkScheduler<P> {
         self.round_interval = round_interval;
     }
 
+    /// Lowers the limit on replies while this server is short of CPU time (U6).
+    pub fn set_cpu_state(&mut self, state: CpuState) {
+        self.reply_limiter.is_short_of_cpu_time = state != CpuState::Sufficient;
+    }
+
     /// Records whether the socket of `peer` takes more data. A peer gets no turn while it does not.
     pub fn set_writable(&mut self, peer: ServerIndex, is_writable: bool) {
         if is_writable {
@@ -328,9 +336,14 @@ impl<P: Clone> UplinkScheduler<P> {
     /// replies. Their download then outruns the log at any load, and costs no more than the batch would.
     fn credit_replies(&mut self, paused_peers: ServerSet, byte_count: usize) {
         for peer in paused_peers.iter().filter(|_| byte_count > 0) {
-            let usage = &mut self.peers[peer.as_usize()].reply_usage;
-            self.reply_order.remove(&(*usage, peer));
-            *usage = usage.saturating_sub(byte_count as u64);
+            let Peer { reply_usage, pause_credit, .. } = &mut self.peers[peer.as_usize()];
+            self.reply_order.remove(&(*reply_usage, peer));
+            let repaid_bytes = reply_usage
+                .saturating_sub(self.reply_limiter.get_min_usage())
+                .min(byte_count as u64);
+            *reply_usage -= repaid_bytes;
+            *pause_credit = (*pause_credit + byte_count - repaid_bytes as usize)
+                .min(self.reply_limiter.get_max_pause_credit());
             self.schedule_reply(peer);
         }
     }
@@ -444,7 +457,9 @@ impl<P: Clone> UplinkScheduler<P> {
             if !self.batch_order.is_empty() && self.reply_charge.has_batch_load(now) {
                 self.unreported_bytes += count_bytes(paced_segments);
             }
-            state.reply_usage += (cost + penalty) as u64;
+            let credited_bytes = state.pause_credit.min(cost);
+            state.pause_credit -= credited_bytes;
+            state.reply_usage += (cost - credited_bytes + penalty) as u64;
             state.requests.charge_reply(cost);
             self.reply_limiter.charge_reply(cost + penalty);
             self.schedule_reply(peer);

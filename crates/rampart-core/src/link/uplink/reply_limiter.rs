@@ -21,8 +21,14 @@ const BURST_DURATION: Duration = Duration::from_millis(500);
 const BATCH_AVERAGE_SECONDS: f64 = 1.0;
 /// The longest time for which retransmissions alone postpone a peer's next reply.
 const MAX_PENALTY_SECONDS: f64 = 0.5;
+/// Divides the rates of a server that is short of CPU time (U6). It is at most `f`, so all such servers
+/// together still fill one downlink.
+const SHORTAGE_DIVISOR: usize = 8;
+/// The limit on the unused credit of a paused peer, in multiples of a new requester's.
+const PAUSE_CREDIT_FACTOR: usize = 8;
 
 pub(super) struct ReplyLimiter {
+    pub is_short_of_cpu_time: bool,
     upload_bytes_per_second: f64,
     max_faulty: usize,
     /// The share of the uplink that own batches have lately taken.
@@ -39,6 +45,7 @@ impl ReplyLimiter {
     pub fn new(committee: Committee, upload_bytes_per_second: u64) -> Self {
         let link_rate = upload_bytes_per_second.max(1) as f64;
         Self {
+            is_short_of_cpu_time: false,
             upload_bytes_per_second: link_rate,
             max_faulty: committee.get_max_faulty().max(1),
             batch_share: 0.0,
@@ -73,6 +80,11 @@ impl ReplyLimiter {
         (self.get_guaranteed_rate() * MAX_PENALTY_SECONDS) as usize
     }
 
+    /// Returns the limit on the omitted batches that a paused peer can still get as replies.
+    pub fn get_max_pause_credit(&self) -> usize {
+        (self.credit_bytes as usize).saturating_mul(PAUSE_CREDIT_FACTOR)
+    }
+
     /// Returns the lowest usage with which a peer starts to wait.
     pub fn get_min_usage(&self) -> u64 {
         (self.virtual_time as u64).saturating_sub(self.credit_bytes)
@@ -94,12 +106,18 @@ impl ReplyLimiter {
     pub fn charge_reply(&mut self, cost: usize) {
         let duration = Duration::from_secs_f64(cost as f64 / self.get_total_rate());
         let now = self.updated_at;
-        self.paid_until = self.paid_until.clamp(now, now + BURST_DURATION * 2) + duration;
+        // The debt must hold one write to each of `f` requesters, at any rate.
+        let max_debt = BURST_DURATION * 2 * self.get_divisor() as u32;
+        self.paid_until = self.paid_until.clamp(now, now + max_debt) + duration;
+    }
+
+    fn get_divisor(&self) -> usize {
+        if self.is_short_of_cpu_time { SHORTAGE_DIVISOR.min(self.max_faulty) } else { 1 }
     }
 
     fn get_total_rate(&self) -> f64 {
         let [min_share, max_share] = REPLY_SHARES_OF_UPLINK;
-        self.upload_bytes_per_second
+        self.upload_bytes_per_second / self.get_divisor() as f64
             * (BULK_SHARE_OF_UPLINK - self.batch_share).clamp(min_share, max_share)
     }
 

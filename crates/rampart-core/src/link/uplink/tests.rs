@@ -206,6 +206,30 @@ fn up_to_f_requesters_get_a_third_of_an_idle_uplink() {
     }
 }
 
+#[test]
+fn f_requesters_get_4_percent_of_the_uplink_of_a_lagging_server() {
+    let mut driver = Driver::new();
+    driver.scheduler.set_cpu_state(CpuState::Lagging);
+    driver.start_flood(1..=133, TrafficClass::History, 100_000);
+    driver.run_for(Duration::from_secs(60));
+    assert_eq!(driver.compute_percent(1..=133, TrafficClass::History), 4.0);
+}
+
+#[test]
+fn a_paused_peer_keeps_its_credit_for_a_reply_above_its_burst() {
+    let mut driver = Driver::new();
+    driver.start_flood(1..=133, TrafficClass::History, 100_000);
+    for _ in 0..20 {
+        let batch = [build_message(TrafficClass::OwnBatch, 5000)];
+        driver.scheduler.push_messages(driver.now, build_set(1..399), &batch);
+        driver.run_for(ROUND_INTERVAL);
+    }
+    driver.push_request(399, TrafficClass::History, 100_000);
+    driver.run_for(ROUND_INTERVAL / 4);
+    let mut segments = driver.writes.iter().filter(|it| it.peer == 399).flat_map(|it| &it.segments);
+    assert!(segments.any(Segment::is_last));
+}
+
 /// Runs 10 s with `batch_bytes` in each round, while `requester_count` peers flood requests.
 fn run_flood_beside_batches(requester_count: u16, batch_bytes: usize) -> Driver {
     let mut driver = Driver::new();

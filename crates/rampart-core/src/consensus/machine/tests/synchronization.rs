@@ -41,6 +41,19 @@ fn accepts_a_blocked_chain_when_its_parent_arrives() {
 }
 
 #[test]
+fn no_source_is_asked_for_more_than_32_vertices_of_a_missing_round() {
+    let fixture = Fixture::with_size(100);
+    let mut server = fixture.start_server(Vec::new());
+    let vertices = (0..4).fold(Vec::new(), |parents, _| fixture.sign_round(&parents));
+    receive_broadcasts(&mut server, Timestamp::ZERO, &vertices[1..]);
+    let mut polls = (0..20).map(|step| poll_slot_requests(&mut server, STEP * step));
+    let requests = polls.find(|requests| !requests.is_empty()).unwrap();
+    let sources: Vec<_> = requests.iter().filter(|it| it.1 == 1).map(|it| it.0).collect();
+    assert_eq!(sources.len(), 100);
+    assert!(sources.chunk_by(PartialEq::eq).all(|slots| slots.len() <= 32), "{sources:?}");
+}
+
+#[test]
 fn a_false_round_trip_does_not_delay_the_request_to_another_source() {
     let fixture = Fixture::new();
     let parents = fixture.sign_round(&[]);
