@@ -28,6 +28,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Limit authors whose batches others have to upload](partial-batches.md)
 - [Log damage](log-damage.md)
 - [Log store: one sync, derived indexes](log-indexes.md)
+- [The resume's decisions are in the core, and the simulator runs them](resume-machine.md)
+- [A policy's vote is its own record, and absences count observed time](vote-policies.md)
 - [Members change without a restart, because everything outside one DAG is indexed by member ID](member-changes.md)
 - [Migrating formats 2 to 4](migration.md)
 - [More submissions than the API can take](api-overload.md)

@@ -47,6 +47,23 @@ The 100 servers refused events from the sixth second on, before the proposal, so
 
 `simulate --member-changes` passed the seeds 1000 to 1699.
 
+## Attacks on the key generation
+
+A model that had not written M5 and M6 tried these against the code and the argument. None discloses a key or stops a change.
+
+| Attack | Why it fails | Test |
+|---|---|---|
+| A malleable decryption key makes an honest dealer's share look invalid | The key is a BLS signature, whose subgroup is checked, so it is unique | Another dealer's, member's or change's key |
+| A dealer copies an honest dealing, so that complaints open the original | The encryption is bound to the dealer's index | Yes |
+| Coefficients off the subgroup, whose errors cancel at a member's point | Each approver checks every coefficient | Yes |
+| Zero, equal or opposite polynomials reach special cases of the point addition | The library handles them | Yes |
+| The last dealer makes its own share zero, so that honest coin shares are blamed | Only a group of zero keys fails wrongly, and it has no honest member | Yes |
+| Partial, oversized or conflicting parts | The first part of the exact size counts, and only complete dealings get approvals | Yes |
+| A rotation copies a joiner's certificate key, and voids the join | The certificate key signs the identity key | |
+
+Two limits were missing from the documents. `f + 1` retired identity keys, and not only `q`, can state a false expiry from before `S` to a client without the chain.
+And `f` faulty members can complete the `ready` quorum of a version that `f` honest ones lack, and then fall silent, so a manual vote should wait for the policy's 90%.
+
 ## Open
 
 - Seed 2071 with `--member-changes --small-segments` times out. Beside one equivocator, rounds grow to 2.6 s before the first change,

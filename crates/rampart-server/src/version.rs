@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, sync::LazyLock};
 
-/// The version of the hello, the frames and the messages. Only equal versions form a link.
-pub const PEER_PROTOCOL_VERSION: u32 = 8;
+/// The highest version of this program. Two servers form a link if they share a version (M12).
+pub const PEER_PROTOCOL_VERSION: u32 = rampart_types::MAX_PROTOCOL_VERSION;
 
 /// A release and the digest of its source files. Peers report theirs, so it holds no text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -384,3 +384,22 @@ fn a_copy_of_a_cluster_with_a_wiped_server_starts_after_a_failed_call() {
     workspace.run_command("cluster up --dir dev --detach").expect_success();
     assert_eq!(count_running_servers(&workspace.read_cluster()), 4);
 }
+
+#[test]
+fn the_home_of_a_former_member_confirms_no_copy() {
+    let workspace = Workspace::new();
+    for command in ["up --servers 1 --detach", "add", "remove --server 0"] {
+        workspace.run_command(&format!("cluster {command} --dir dev")).expect_success();
+    }
+    let home = workspace.0.path().join("dev/server-1");
+    support::wait_until("the home has the chain", || {
+        rampart_server::Home::new(&home).read_chain().unwrap().len() == 2
+    });
+    workspace.run_command("cluster down --dir dev").expect_success();
+    let original = workspace.0.path().join("original");
+    fs::rename(&home, &original).unwrap();
+    let status = std::process::Command::new("cp").arg("-a").args([original, home]).status();
+    assert!(status.unwrap().success());
+    let result = workspace.run_command("cluster up --dir dev --detach");
+    result.expect_failure(1, "1 of 1 homes may hold old data");
+}

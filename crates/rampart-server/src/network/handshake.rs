@@ -5,7 +5,10 @@ use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::{BuildId, PEER_PROTOCOL_VERSION};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::link::ReadRates;
-use rampart_types::{Epoch, Federation, FederationId, IdentityKey, MemberId, ServerIndex, encode};
+use rampart_types::{
+    Epoch, Federation, FederationId, IdentityKey, MIN_PROTOCOL_VERSION, MemberId, ServerIndex,
+    encode,
+};
 use rustls::pki_types::ServerName;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -13,11 +16,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const HELLO_BYTES: usize = 80;
+const HELLO_BYTES: usize = 84;
 
-/// Follows the protocol version.
+/// Follows the sender's highest protocol version. No later version may change it (M12).
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
+    lowest_version: u32,
     federation_id: FederationId,
     epoch: Epoch,
     /// Random for each process.
@@ -201,6 +205,7 @@ impl Identity {
         peer: ServerIndex,
     ) -> Result<(Hello, Hello), HandshakeError> {
         let own_hello = Hello {
+            lowest_version: MIN_PROTOCOL_VERSION,
             federation_id: self.federation.id,
             epoch: self.federation.epoch,
             incarnation: self.incarnation,
@@ -212,12 +217,15 @@ impl Identity {
         stream.write_all(&encode(&(PEER_PROTOCOL_VERSION, &own_hello))).await?;
         stream.flush().await?;
         let version = stream.read_u32_le().await?;
-        if version != PEER_PROTOCOL_VERSION {
+        if version < MIN_PROTOCOL_VERSION {
             return Err(HandshakeError::Version { peer, version });
         }
         let mut bytes = [0; HELLO_BYTES];
         stream.read_exact(&mut bytes).await?;
         let hello: Hello = borsh::from_slice(&bytes)?;
+        if hello.lowest_version > PEER_PROTOCOL_VERSION {
+            return Err(HandshakeError::Version { peer, version });
+        }
         if hello.federation_id != self.federation.id {
             return Err(HandshakeError::Federation { peer, federation_id: hello.federation_id });
         }

@@ -513,11 +513,23 @@ async fn a_peer_with_another_protocol_is_reported_until_it_is_upgraded() {
     let server = fixture.start_server(0);
     let get_mismatch = || server.peers.list_statuses().nth(1).unwrap().mismatch;
 
-    let (socket, _) = TcpListener::from_std(listener).unwrap().accept().await.unwrap();
-    let mut stream = acceptor.accept(socket).await.unwrap();
-    stream.write_u32_le(3).await.unwrap();
-    stream.flush().await.unwrap();
-    wait_until(|| get_mismatch() == Some(PeerMismatch::Protocol(3))).await;
+    let (listener, own) = (TcpListener::from_std(listener).unwrap(), crate::PEER_PROTOCOL_VERSION);
+    // A peer that shares a version passes that check, and fails the next one.
+    for (lowest, highest, expected) in [
+        (None, 3, PeerMismatch::Protocol(3)),
+        (Some(own), own + 1, PeerMismatch::Federation),
+        (Some(own + 1), own + 2, PeerMismatch::Protocol(own + 2)),
+    ] {
+        let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        stream.write_u32_le(highest).await.unwrap();
+        if let Some(lowest) = lowest {
+            stream.write_u32_le(lowest).await.unwrap();
+            stream.write_all(&[0; 80]).await.unwrap();
+        }
+        stream.flush().await.unwrap();
+        wait_until(|| get_mismatch() == Some(expected)).await;
+    }
+    drop(listener);
     let _upgraded_peer = fixture.start_server(1);
     wait_until(|| get_mismatch().is_none() && server.peers.get_responsive_count() == 1).await;
 }

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use rampart_core::protocol::{CoinStep, ConsensusMessage, Envelope, LedgerMessage, Message};
+use rampart_storage::Disk;
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, MemberChanges, Scenario, Simulation, run_scenario,
 };
@@ -328,5 +329,43 @@ fn a_joiner_with_an_empty_disk_or_a_copy_from_before_the_switch_signs_no_twin() 
         simulation.converge()?;
         assert!(simulation.get_checker().get_double_signers().is_empty());
     }
+    Ok(())
+}
+
+/// Fault case 8. The joiner's writes are slow, and the quorum of the next members needs it.
+#[test]
+fn a_joiner_reports_its_share_only_once_that_outlasts_a_power_loss() -> TestResult {
+    let mut scenario = create_member_scenario(4, 6);
+    let joiner = ServerIndex(4);
+    scenario.hardware[joiner.as_usize()].mean_operation_duration = Duration::from_millis(100);
+    let mut simulation = start_simulation(scenario)?;
+    simulation.change_members(build_set(2..6));
+    wait_for_selection(&mut simulation)?;
+    simulation.stop_server(ServerIndex(5));
+    let has_share = |simulation: &Simulation| {
+        let disk = simulation.get_disk(joiner).copy();
+        disk.cut_power(0);
+        disk.open_file_read_only("coin-1").is_ok()
+    };
+    // It loses power once before the write, and derives the share again.
+    simulation.run_until("the joiner has the selection", |simulation| {
+        let state = get_view(simulation, 4).control_state.as_ref().unwrap();
+        state.get_key_generation().is_some_and(|it| it.get_selected().is_some())
+    })?;
+    assert!(!has_share(&simulation));
+    simulation.crash_server(joiner, CrashKind::PowerLoss);
+    simulation.start_server(joiner)?;
+    let mut checked_count = 0;
+    simulation.run_until("the joiner reports its share", |simulation| {
+        let messages = simulation.get_sent_messages();
+        messages[std::mem::replace(&mut checked_count, messages.len())..].iter().any(|it| {
+            it.sender == joiner && matches!(it.message, Message::Ledger(LedgerMessage::Coin { .. }))
+        })
+    })?;
+    assert!(has_share(&simulation) && get_served_number(&simulation) == 0);
+    simulation.crash_server(joiner, CrashKind::PowerLoss);
+    simulation.start_server(joiner)?;
+    wait_for_dag(&mut simulation, build_set(2..5), 1)?;
+    simulation.converge()?;
     Ok(())
 }

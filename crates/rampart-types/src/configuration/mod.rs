@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The protocol version of configuration 0.
 pub const GENESIS_PROTOCOL_VERSION: u32 = 8;
+/// The lowest protocol version in which this release has links (M12).
+pub const MIN_PROTOCOL_VERSION: u32 = 8;
 /// The highest protocol version of a configuration that this release runs.
 pub const MAX_PROTOCOL_VERSION: u32 = 8;
 /// The name of [`crate::Parameters::min_member_count`], which every configuration sets.

@@ -114,6 +114,13 @@ impl TestFederation {
         status
     }
 
+    pub fn wait_for_position(&self, index: usize, position: rampart_types::Position) {
+        wait_until(&format!("server {index} serves position {position}"), || {
+            let status = self.wait_for_status(index, "state", "current");
+            status["committed_position"].as_u64() >= Some(position.0)
+        });
+    }
+
     /// Waits until each of `members` is current in configuration `number`.
     pub fn wait_for_members(&self, members: &[usize], number: u32) {
         for &index in members {

@@ -1,7 +1,11 @@
 //! Servers join, leave and rotate their keys, through the commands of real operators.
 
 mod federation;
+#[allow(dead_code)]
+#[path = "../api_cluster/mock_server.rs"]
+mod mock_server;
 mod policies;
+mod retired_keys;
 #[path = "../support/mod.rs"]
 mod support;
 

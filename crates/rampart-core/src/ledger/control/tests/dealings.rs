@@ -115,3 +115,48 @@ fn churn_limit_delays_removals_until_the_assignment_is_complete_unless_overridde
     log.send_holding_records(14);
     assert_eq!(log.get_stage(removal), Some(Stage::Pending));
 }
+
+/// Fault cases 7 and 8, with the two parts of a dealing for 80 members.
+#[test]
+fn partial_and_conflicting_parts_block_nothing_and_a_dealer_completes_after_a_lost_disk() {
+    let mut log = TestLog::new(81);
+    log.pass_proposal(0, [Action::Remove(log.founders[80])]);
+    let (change_id, committee) =
+        (log.state.get_pending_change().unwrap().id, Committee::new(80).unwrap());
+    let build_dealing = |byte| vec![byte; committee.get_dealing_bytes()];
+    let list_parts = |log: &TestLog, dealer: usize, byte| {
+        let generation = log.state.get_key_generation().unwrap();
+        generation.list_missing_parts(ServerIndex(dealer as u16), &build_dealing(byte))
+    };
+    let send_record = |log: &mut TestLog, member: usize, record: &Record| {
+        log.append_body(log.founders[member].0, &encode(record));
+    };
+    // The liars leave their dealings partial, and add parts of a wrong size or index.
+    for liar in 0..26 {
+        let parts = list_parts(&log, liar, 9);
+        assert_eq!(parts.len(), 2);
+        send_record(&mut log, liar, &parts[0]);
+        for (part_index, size) in [(1, DEALING_PART_BYTES), (2, 0), (2, 1), (255, 1)] {
+            send_record(
+                &mut log,
+                liar,
+                &Record::Deal { change_id, part_index, bytes: vec![9; size] },
+            );
+        }
+    }
+    // A dealer keeps no state between its parts, and a second version of a part has no effect.
+    for dealer in 26..53 {
+        let (parts, conflicting_parts) = (list_parts(&log, dealer, 1), list_parts(&log, dealer, 2));
+        send_record(&mut log, dealer, &parts[1]);
+        send_record(&mut log, dealer, &conflicting_parts[1]);
+        assert_eq!(list_parts(&log, dealer, 1), parts[..1]);
+        send_record(&mut log, dealer, &parts[0]);
+        send_record(&mut log, dealer, &conflicting_parts[0]);
+    }
+    let approval = log.build_approval(&Vec::from_iter(0..53));
+    (0..committee.get_quorum())
+        .for_each(|member| _ = log.append_body(log.founders[member].0, &approval));
+    let selected = log.get_selected().unwrap();
+    assert!(selected.dealings.keys().map(|dealer| dealer.0).eq(26..53));
+    assert!(selected.dealings.values().all(|it| it.to_bytes() == build_dealing(1)));
+}

@@ -142,3 +142,119 @@ fn a_false_or_replayed_complaint_or_a_truncated_copy_proves_nothing() {
         assert!(!fixture.renewal.verify_complaint((dealer, dealing), MEMBER, &key));
     }
 }
+
+impl Fixture {
+    /// Replaces the dealing of `dealer` with a valid one of the polynomial with `coefficients`.
+    fn set_polynomial(&mut self, dealer: u16, coefficients: [Scalar; 3]) {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(3);
+        let mut dealing: Vec<_> =
+            coefficients.iter().flat_map(|it| multiply_generator(it).serialize()).collect();
+        for member in self.federation.committee.iter() {
+            let point = Scalar::from_u64(get_evaluation_point(member));
+            let share = coefficients.iter().rev().fold(Scalar::zero(), |sum, it| sum * &point + it);
+            dealing.extend(self.renewal.encryption.encrypt_share(
+                ServerIndex(dealer),
+                member,
+                &share,
+                rng,
+            ));
+        }
+        self.dealings[usize::from(dealer)].1 = dealing;
+        assert!(self.federation.committee.iter().all(|it| self.is_approved(dealer.into(), it)));
+    }
+
+    /// Returns the coin's verifier, and the coin shares of the members before [`MEMBER`].
+    fn sign_coin(&self) -> (FederationVerifier, Vec<(ServerIndex, crate::SignatureShare)>) {
+        let coin_keys = self.renewal.derive_coin_keys(&self.dealings).unwrap();
+        let federation = Arc::new(Federation { coin_keys, ..self.federation.clone() });
+        let shares = (0..MEMBER.0).map(ServerIndex).zip(&self.secrets).map(|(member, secrets)| {
+            let share = self.derive_share(member, &BTreeMap::new()).unwrap();
+            let signer = ServerSigner::new(&federation, &share.to_server_secrets(secrets).unwrap());
+            (member, signer.unwrap().sign_coin_share(Round(1)))
+        });
+        let shares = shares.collect();
+        (FederationVerifier::new(federation).unwrap(), shares)
+    }
+}
+
+#[test]
+fn zero_equal_and_opposite_polynomials_leave_a_working_coin() {
+    let build_polynomial = |value| [value, 0, value].map(Scalar::from_u64);
+    for other in [build_polynomial(0), build_polynomial(7), build_polynomial(7).map(|it| -it)] {
+        let mut fixture = Fixture::new();
+        fixture.set_polynomial(0, build_polynomial(7));
+        fixture.set_polynomial(1, other);
+        let (verifier, shares) = fixture.sign_coin();
+        let [first, second] =
+            [&shares[..3], &shares[3..]].map(|it| verifier.combine_coin(Round(1), it).unwrap());
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
+fn a_member_that_makes_its_own_share_zero_gets_no_honest_share_rejected() {
+    let mut fixture = Fixture::new();
+    let open_share = |dealer: u16| {
+        let dealing = &fixture.dealings[usize::from(dealer)].1;
+        fixture.renewal.open_share(dealing, MEMBER, &fixture.get_key(dealer, MEMBER)).unwrap().0
+    };
+    let constant = -(open_share(0) + &open_share(1));
+    fixture.set_polynomial(2, [constant, Scalar::zero(), Scalar::zero()]);
+    let share = fixture.derive_share(MEMBER, &BTreeMap::new()).unwrap();
+    assert!(share.to_server_secrets(&fixture.secrets[6]).is_none());
+
+    let (verifier, shares) = fixture.sign_coin();
+    let coin = verifier.combine_coin(Round(1), &shares[..3]).unwrap();
+    let mut zero_share = crate::SignatureShare::default();
+    zero_share.0[0] = 0xc0;
+    for share in [zero_share, shares[5].1] {
+        match verifier.combine_coin(Round(1), &[shares[0], (MEMBER, share), shares[1]]) {
+            Ok(result) => assert_eq!(result, coin),
+            Err(error) => assert_eq!(*error.0, [MEMBER].into_iter().collect()),
+        }
+    }
+    // Beside another liar's invalid share.
+    let shares = [shares[0], (MEMBER, zero_share), (ServerIndex(2), shares[5].1)];
+    let invalid = verifier.combine_coin(Round(1), &shares).unwrap_err().0;
+    assert!(invalid.contains(ServerIndex(2)) && !invalid.contains(ServerIndex(0)), "{invalid:?}");
+}
+
+/// The errors cancel at [`MEMBER`]'s point, so only the check of the subgroup finds them.
+#[test]
+fn a_commitment_off_the_subgroup_is_not_approved_although_the_share_matches() {
+    use blst::{MultiPoint, min_sig::AggregatePublicKey, min_sig::PublicKey};
+    let mut fixture = Fixture::new();
+    let decode_point = |byte| {
+        let mut bytes = [0; 96];
+        (bytes[0], bytes[95]) = (0x80, byte);
+        PublicKey::uncompress(&bytes).ok().filter(|it| it.validate().is_err())
+    };
+    let error = (1..).find_map(decode_point).unwrap();
+    let dealing = &mut fixture.dealings[0].1;
+    let [mut constant, mut slope] = [0, POINT_BYTES].map(|offset| {
+        AggregatePublicKey::from_public_key(
+            &PublicKey::deserialize(&dealing[offset..][..POINT_BYTES]).unwrap(),
+        )
+    });
+    constant.sub_aggregate(&[error].mult(&get_evaluation_point(MEMBER).to_le_bytes(), 8));
+    slope.add_public_key(&error, false).unwrap();
+    let points = [constant, slope].map(|it| it.to_public_key().serialize());
+    dealing[..2 * POINT_BYTES].copy_from_slice(points.as_flattened());
+    assert!(
+        fixture
+            .renewal
+            .open_share(&fixture.dealings[0].1, MEMBER, &fixture.get_key(0, MEMBER))
+            .is_some()
+    );
+    assert!(!fixture.is_approved(0, MEMBER));
+}
+
+#[test]
+fn a_copied_dealing_is_not_approved_and_its_complaint_opens_no_share_of_the_original() {
+    let mut fixture = Fixture::new();
+    fixture.dealings[1].1 = fixture.dealings[0].1.clone();
+    assert!(fixture.federation.committee.iter().all(|member| !fixture.is_approved(1, member)));
+    let (dealing, key) = (&fixture.dealings[0].1[..], fixture.get_key(1, MEMBER));
+    assert!(fixture.renewal.verify_complaint((ServerIndex(1), dealing), MEMBER, &key));
+    assert!(fixture.renewal.open_share(dealing, MEMBER, &key).is_none());
+}
