@@ -756,6 +756,21 @@ components:
                 position: { $ref: "#/components/schemas/Count" }
                 chunk_count: { $ref: "#/components/schemas/Count" }
                 stored_chunk_count: { $ref: "#/components/schemas/Count" }
+        storage:
+          type: object
+          description: The size of the data directory, and the state of pruning and shard repair.
+          properties:
+            used_bytes: { $ref: "#/components/schemas/Count" }
+            shard_bytes: { $ref: "#/components/schemas/Count" }
+            prunable_bytes: { $ref: "#/components/schemas/Count" }
+            max_bytes: { type: [integer, "null"], description: Null on an archive. }
+            capacity_bytes: { type: [integer, "null"] }
+            days_until_full: { type: [integer, "null"] }
+            is_full: { type: boolean, description: Only control events are accepted. }
+            pruning_wait: { enum: [unsealed, retention, shard, error, null] }
+            pruning_error: { type: [string, "null"] }
+            missing_shard_count: { $ref: "#/components/schemas/Count" }
+            shard_error: { type: [string, "null"] }
         limits: { $ref: "#/components/schemas/Limits" }
     DiagnosticsReply:
       type: object

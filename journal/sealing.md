@@ -61,5 +61,4 @@ The link sets these times. A run with 12 million accounts did not finish on the 
 
 - An installation after a long absence verifies and indexes all stored segments again, and reads of them fail until then.
 - A server on a forked branch that no peer can disprove halts at an installation only if its registrations differ. Otherwise the backfill replaces its entries.
-- The backfill computes a shard only from a full segment with all its bodies, and does not fetch one that only this server has erased. A member states `holding` without such a shard.
 - Shards and tables are two files a segment in `data/`, which each start and each segment's end list.

@@ -5,6 +5,7 @@ use rampart_core::consensus::ConsensusConfig;
 use rampart_core::ledger::control::VotePolicy;
 use rampart_storage::StorageConfig;
 use rampart_types::Committee;
+use rampart_types::api::DiskLimit;
 use rampart_types::crypto::{BackendName, SignatureBackend, UnsupportedBackend};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -94,6 +95,11 @@ pub struct Config {
     pub upload_bytes_per_second: Option<u64>,
     /// Sets [`ConsensusConfig::federation_link_bytes_per_second`].
     pub federation_link_bytes_per_second: Option<u64>,
+    /// The size of `data/` above which the oldest segments are pruned (H3). A home of an earlier
+    /// release lacks it, and stays an archive.
+    pub max_disk_bytes: Option<DiskLimit>,
+    /// The rate of each kind of transfer of old history (H4). The default is a tenth of the uplink.
+    pub history_bytes_per_second: Option<u64>,
     /// The size limit of each worker pool. The default is the core count.
     pub worker_thread_count: Option<u64>,
     /// See [`ConsensusConfig::verification_load_percent`].
@@ -203,6 +209,8 @@ impl Config {
             max_round_interval_ms: None,
             upload_bytes_per_second: None,
             federation_link_bytes_per_second: None,
+            max_disk_bytes: Some(DiskLimit::Percent(80)),
+            history_bytes_per_second: None,
             worker_thread_count: None,
             verification_load_percent: None,
             signature_backend: None,
@@ -245,6 +253,7 @@ impl Config {
                 config.federation_link_bytes_per_second,
                 rampart_types::MIN_LINK_BYTES_PER_SECOND..=1 << 40,
             ),
+            ("history_bytes_per_second", config.history_bytes_per_second, 10_000..=1 << 40),
             ("worker_thread_count", config.worker_thread_count, 1..=1024),
             ("verification_load_percent", config.verification_load_percent, 1..=102_400),
             ("api_max_pending_event_count", config.api_max_pending_event_count, 1..=10_000_000),
@@ -379,6 +388,12 @@ impl Config {
         }
     }
 
+    /// Returns `history_bytes_per_second`, or its default for `committee`.
+    pub fn get_history_bytes_per_second(&self, committee: Committee) -> u64 {
+        self.history_bytes_per_second
+            .unwrap_or_else(|| self.build_consensus_config(committee).upload_bytes_per_second / 10)
+    }
+
     /// Returns the storage settings.
     pub fn build_storage_config(&self) -> StorageConfig {
         StorageConfig::default()
@@ -462,6 +477,16 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "federation_link_bytes_per_second",
         "25000000",
         "The link rate that limits each author's batches. Use one value on all servers.",
+    ),
+    (
+        "max_disk_bytes",
+        "\"80%\"",
+        "Old segments are pruned above this size of data/: \"500GB\", \"80%\" or \"unlimited\" (the default).",
+    ),
+    (
+        "history_bytes_per_second",
+        "2500000",
+        "The rate of old reads, of shard repair and of the backfill. Default: a tenth of the uplink.",
     ),
     ("worker_thread_count", "4", "The size limit of each worker pool. Default: the core count."),
     (

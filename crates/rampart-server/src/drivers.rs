@@ -251,6 +251,9 @@ impl Drivers {
                     LedgerOutput::Chain(chain) => self.handle.publish_chain(chain),
                     LedgerOutput::Peers(directory) => self.update_peers(directory),
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
+                    LedgerOutput::Stripe(position, stripe) => {
+                        shared.old_stripes.complete_fetch(position, stripe)
+                    }
                     LedgerOutput::Halted(reason) => self.handle_ledger_halt(reason),
                 }
             }

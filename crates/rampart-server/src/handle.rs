@@ -5,6 +5,7 @@ mod membership;
 use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::network::{Inboxes, PeerStatus, PeerTable};
+use crate::old_stripes::OldStripes;
 use crate::pool::{Priority, WorkerPool};
 use crate::upstream::Upstreams;
 use crate::{Config, HomeKeyring, read_clock};
@@ -69,6 +70,7 @@ pub(crate) struct SharedState {
     pub keyring: Option<Arc<HomeKeyring>>,
     pub peers: Arc<PeerTable>,
     pub upstreams: Upstreams,
+    pub old_stripes: OldStripes,
     pub metrics: Metrics,
     pub inboxes: Inboxes,
     /// Runs the API's computation and catch-up's downloads.
@@ -117,6 +119,9 @@ impl ServerHandle {
                 inboxes: Inboxes::default(),
                 workers,
                 upstreams,
+                old_stripes: OldStripes::new(
+                    config.get_history_bytes_per_second(context.federation.committee),
+                ),
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,

@@ -20,6 +20,7 @@ mod logging;
 mod mailbox;
 mod metrics;
 mod network;
+mod old_stripes;
 mod pool;
 mod prover;
 mod rollback_detector;

@@ -149,9 +149,43 @@ impl MetricWriter<'_> {
             let labels = [("code", code.as_str()), ("severity", code.get_severity().as_str())];
             encoder.encode_family(&labels)?.encode_gauge(&1u64)?;
         }
+        self.write_storage(handle)?;
         let Some(disk) = handle.0.health.get_disk_space() else { return Ok(()) };
         self.write_gauge("disk_free_bytes", "Available space for data/", disk.free_bytes)?;
         self.write_gauge("disk_total_bytes", "Size of the file system of data/", disk.total_bytes)
+    }
+
+    fn write_storage(&mut self, handle: &ServerHandle) -> fmt::Result {
+        let (status, first_position) =
+            (handle.get_storage_status(), handle.get_log_reader().get_first_position());
+        let gauges = [
+            ("storage_used_bytes", "Size of data/", Some(status.used_bytes)),
+            ("storage_shard_bytes", "Shards in data/", Some(status.shard_bytes)),
+            ("storage_prunable_bytes", "Segments that may be pruned", Some(status.prunable_bytes)),
+            ("storage_capacity_bytes", "Size that data/ can reach", status.capacity_bytes),
+            (
+                "storage_days_until_full",
+                "Days until unprunable data has that size",
+                status.days_until_full,
+            ),
+            (
+                "missing_shards",
+                "Sealed segments without this member's shard",
+                Some(status.missing_shard_count),
+            ),
+            ("first_stored_position", "First position that is not pruned", Some(first_position.0)),
+        ];
+        for (name, help, value) in gauges {
+            value.map_or(Ok(()), |value| self.write_gauge(name, help, value))?;
+        }
+        let waits = rampart_types::api::PruningWait::ALL
+            .map(|it| (it.as_str(), usize::from(status.pruning_wait == Some(it))));
+        self.write_gauge_family(
+            "pruning_wait",
+            "1 for the reason that pruning waits",
+            "reason",
+            &waits,
+        )
     }
 
     fn write_peers(&mut self, handle: &ServerHandle) -> fmt::Result {

@@ -351,6 +351,9 @@ fn start_ledger(
     let ledger_config = LedgerConfig {
         keyring: handle.0.keyring.clone().map(|keyring| keyring as _),
         known_transitions,
+        history_bytes_per_second: handle
+            .get_config()
+            .get_history_bytes_per_second(context.federation.committee),
         upstream_count: handle.uses_upstreams().then(|| handle.get_config().upstreams.len()),
         ..build_ledger_config(handle.get_config(), &config)
     };
@@ -384,7 +387,7 @@ fn build_ledger_config(config: &Config, consensus: &ConsensusConfig) -> LedgerCo
     LedgerConfig {
         request_timeout: defaults.request_timeout.max(consensus.round_interval * 4),
         chunk_bytes: LedgerConfig::compute_chunk_bytes(consensus.upload_bytes_per_second),
-        history_bytes_per_second: consensus.upload_bytes_per_second / 10,
+        disk_limit: Some(config.max_disk_bytes.unwrap_or_default()),
         // A queued job for each running one keeps all cores busy.
         max_verification_job_count: config.get_worker_thread_count() * 2,
         ..defaults

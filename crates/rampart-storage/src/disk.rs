@@ -28,6 +28,11 @@ pub trait Disk: Send + Sync {
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
 
+    /// Returns the free and the total bytes of the file system, unless it is unbounded.
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        Ok(None)
+    }
+
     /// Blocks for `delay` before a failed read is repeated. A simulated disk returns at once.
     fn wait_before_retry(&self, _delay: Duration) {}
 }

@@ -117,6 +117,13 @@ impl Disk for FileDisk {
         self.directory.sync_all()
     }
 
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        let path = &self.directory.path;
+        let space =
+            rustix::fs::statvfs(path).map_err(|it| add_context("measure", path)(it.into()))?;
+        Ok(Some((space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize)))
+    }
+
     fn wait_before_retry(&self, delay: Duration) {
         std::thread::sleep(delay);
     }

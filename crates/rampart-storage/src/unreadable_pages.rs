@@ -117,6 +117,10 @@ impl Disk for ZeroFillDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.disk.sync_directory()
     }
+
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        self.disk.measure_space()
+    }
 }
 
 impl ZeroFillFile {

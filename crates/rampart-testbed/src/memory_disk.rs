@@ -31,6 +31,8 @@ struct DiskState {
     capacity_bytes: Option<u64>,
     is_read_only: bool,
     refused_name_prefix: Option<String>,
+    /// The creation of a file with this prefix lets this many more operations succeed.
+    failure_trigger: Option<(String, u64)>,
 }
 
 /// One atomic directory operation: a creation, a removal, or both for a rename.
@@ -92,6 +94,11 @@ impl MemoryDisk {
     pub fn fail_after(&self, operation_count: u64) {
         let mut state = self.0.lock();
         state.first_failing_operation = Some(state.operation_count.saturating_add(operation_count));
+    }
+
+    /// Calls [`Self::fail_after`] just before the next creation of a file whose name starts with `prefix`.
+    pub fn fail_after_creation(&self, prefix: &str, operation_count: u64) {
+        self.0.lock().failure_trigger = Some((prefix.into(), operation_count));
     }
 
     /// Cancels [`Self::fail_after`] and keeps unsynced changes, as after a process crash.
@@ -344,6 +351,8 @@ impl Disk for MemoryDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let trigger = self.0.lock().failure_trigger.take_if(|it| name.starts_with(&it.0));
+        trigger.inspect(|(_, operation_count)| self.fail_after(*operation_count));
         let mut state = self.0.lock();
         state.begin_operation()?;
         if state.refused_name_prefix.as_ref().is_some_and(|prefix| name.starts_with(prefix)) {
@@ -385,6 +394,11 @@ impl Disk for MemoryDisk {
         state.sync_count += 1;
         state.unsynced_changes.drain(..).for_each(|change| change.apply(&mut state.synced_files));
         Ok(())
+    }
+
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        let state = self.0.lock();
+        Ok(state.capacity_bytes.map(|it| (it.saturating_sub(state.get_used_bytes()), it)))
     }
 
     fn wait_before_retry(&self, delay: Duration) {

@@ -28,7 +28,7 @@ pub fn compute_fragment_length(stripe_length: usize) -> usize {
 type Nodes = BTreeMap<u16, Digest>;
 
 /// Some fragments of one stripe, with the Merkle nodes that tie them to its fragment root.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FragmentSet {
     /// Strictly ascending.
     indexes: Vec<u16>,

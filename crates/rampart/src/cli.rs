@@ -77,7 +77,7 @@ enum Command {
     Tail(tail::TailArguments),
     /// Check a whole stored log: tree, certificates, signatures, verdicts and day proofs
     Audit(audit::AuditArguments),
-    /// Restore shards, and verify an export
+    /// Show a server's disk use, restore shards, and verify an export
     #[command(subcommand)]
     Storage(storage::StorageCommand),
 }
@@ -132,7 +132,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(future);
     // Dropping the runtime would wait for DNS lookups, which cannot be cancelled.

@@ -8,10 +8,10 @@ mod support;
 
 use rampart_client::{ClientError, EntryQuery, FederationClient, ServerClient, SubmitOutcome};
 use rampart_server::{Config, Home};
-use rampart_types::api::{EntryFilter, ErrorCode, Order};
+use rampart_types::api::{DiskLimit, EntryFilter, ErrorCode, Order};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{Event, EventKind, Position};
-use std::{ops::Range, time::Duration};
+use std::{io::Read, io::Write, net::TcpStream, ops::Range, time::Duration};
 use support::{TestCluster, command::run_rampart, mirror::TestMirror, probe::Probe, wait_until};
 
 const REPLAY_WINDOW: u64 = 2000;
@@ -94,12 +94,12 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     let submit_event = |event| runtime.block_on(server.submit(event, Duration::from_secs(30)));
     let codes = [
         get_error_code(submit_event(event)),
-        get_error_code(runtime.block_on(server.get_entries(Position(1), 10))),
         get_error_code(
             runtime.block_on(server.get_absence_statement(Position(1), &[event.get_id()])),
         ),
     ];
-    assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 3]);
+    assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 2]);
+    assert_eq!(probe.fetch_http_status("/v1/entries?from=1"), 200);
     // A body above the limit may have been saved under an earlier limit, in the missing entries.
     let expiry_position =
         runtime.block_on(server.get_status()).unwrap().label.committed_position + 100;
@@ -136,7 +136,7 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     });
     let server = ServerClient::new(&cluster.get_url(3)).unwrap();
     runtime.block_on(server.submit(event, Duration::from_secs(30))).unwrap();
-    assert!(home.get_data_directory().join("shard-0-0").exists());
+    wait_until("the shard is repaired", || home.get_data_directory().join("shard-0-0").exists());
     assert_eq!(runtime.block_on(server.get_matches(&query)).unwrap().body.positions.len(), 1);
     let report =
         run_rampart(cluster.get_directory(), "audit --json --home server-3").expect_json(0);
@@ -167,4 +167,95 @@ fn a_mirror_joins_from_a_snapshot() {
         [false, false, true]
     );
     run_rampart(cluster.get_directory(), &format!("audit --home {}", mirror.home)).expect_success();
+}
+
+/// Returns the body of a reply, or of a stream up to its entry 1000.
+fn fetch_body(url: &str, path: &str) -> String {
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(support::TIMEOUT)).unwrap();
+    write!(socket, "GET {path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n").unwrap();
+    let (mut text, mut buffer) = (String::new(), vec![0; 64 << 10]);
+    while let length @ 1.. = socket.read(&mut buffer).unwrap() {
+        text += &String::from_utf8_lossy(&buffer[..length]);
+        if text.contains("\nid: 1000\n") {
+            break;
+        }
+    }
+    text.split_once("\r\n\r\n").unwrap().1.to_owned()
+}
+
+#[test]
+fn pruned_members_and_a_pruned_mirror_serve_all_history() {
+    let mut cluster = start_cluster();
+    let mut mirror = TestMirror::start(&cluster, &cluster.get_urls()[1..]);
+    let limit_disk = |home: Home| {
+        let max_disk_bytes = Some(DiskLimit::Bytes(1));
+        home.write_config(&Config { max_disk_bytes, ..home.read_config().unwrap() }).unwrap()
+    };
+    limit_disk(Home::new(cluster.get_directory().join(&mirror.home)));
+    mirror.restart();
+    for server in 0..4 {
+        limit_disk(Home::new(cluster.get_home(server)));
+        cluster.restart(server);
+    }
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    let events = register_accounts(&cluster, 0..7000);
+    wait_until("all members prune", || {
+        (0..4).all(|it| {
+            Probe::new(&cluster, it).fetch_status().body.history.first_indexed_position
+                > Position(1000)
+        })
+    });
+    mirror.wait_for_status("prunes", |it| {
+        it["history"]["first_indexed_position"].as_u64() > Some(1000)
+    });
+    cluster.kill(0);
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut expected_lines = None;
+    for url in [cluster.get_url(1), mirror.url.clone()] {
+        let (server, directory) = (ServerClient::new(&url).unwrap(), cluster.get_directory());
+        let arguments =
+            format!("tail --json --genesis genesis.json --server {url} --from 0 --count 7000");
+        let lines = run_rampart(directory, &arguments).expect_success();
+        assert_eq!(lines.lines().count(), 7000);
+        assert!(lines.contains(&events[0].get_id().to_string()));
+        assert_eq!(lines, *expected_lines.get_or_insert(lines.clone()));
+
+        let fetch_body = |path| fetch_body(&url, path);
+        assert!(fetch_body("/v1/stream?from=1").contains("\nid: 1000\n"));
+        std::fs::write(
+            directory.join("proof.json"),
+            fetch_body("/v1/proofs/inclusion?position=77"),
+        )
+        .unwrap();
+        run_rampart(directory, "verify --genesis genesis.json proof.json").expect_success();
+        assert!(
+            fetch_body("/v1/proofs/consistency?old_size=77&new_size=777").contains("\"proof\":[\"")
+        );
+        let query = EntryQuery {
+            from: Some(Position(100)),
+            order: Order::Descending,
+            ..Default::default()
+        };
+        let page = runtime.block_on(server.get_matches(&query)).unwrap().body;
+        assert_eq!((page.positions.len(), page.next), (36, Position(64)));
+
+        let filter =
+            EntryFilter { account: Some(events[0].get_header().account), ..Default::default() };
+        let codes = [
+            get_error_code(
+                runtime.block_on(server.get_matches(&EntryQuery { filter, ..query })).map(drop),
+            ),
+            get_error_code(runtime.block_on(server.submit(&events[0], Duration::from_secs(30)))),
+        ];
+        assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 2]);
+        let status =
+            run_rampart(directory, &format!("storage status --json --server {url}")).expect_json(0);
+        assert_eq!(
+            (&status["storage"]["pruning_wait"], &status["storage"]["max_bytes"]),
+            (&"retention".into(), &1.into())
+        );
+    }
+    run_rampart(cluster.get_directory(), "audit --home server-0").expect_success();
 }

@@ -192,10 +192,14 @@ impl EvidenceTracker {
     }
 }
 
-/// A certificate stays pending while the root at its size is unreadable.
+/// A certificate stays pending while the root at its size is corrupt. If that root is pruned, only
+/// the certificate's order is compared.
 fn assess_certificate(log: &Log, certificate: &CommitCertificate) -> EvidenceOutcome {
     let head = log.store.get_head().map(|head| head.certificate.checkpoint);
-    let read_root = |size| log.store.read_root(size);
+    let read_root = |size| match log.store.read_root(size) {
+        Err(StoreError::Pruned(_)) => Ok(certificate.checkpoint.log_root),
+        result => result,
+    };
     ignore_read_error(assess_evidence(certificate.checkpoint, log.get_epoch(), head, read_root))
         .unwrap_or(EvidenceOutcome::Pending)
 }

@@ -3,6 +3,7 @@
 use super::{CertifiedBlock, HaltReason, LedgerJob, LedgerJobResult};
 use crate::protocol::{Envelope, LedgerMessage, LedgerReport, LedgerRequest};
 use crate::{LinkEvent, Timestamp};
+use rampart_types::api::{DiskLimit, StorageStatus};
 use rampart_types::{
     Checkpoint, CommitCertificate, ConfigurationChain, Day, MemberId, Position, ServerIndex,
     Transition,
@@ -29,8 +30,10 @@ pub struct LedgerConfig {
     pub known_transitions: Vec<Transition>,
     /// The servers that get the peer indexes after the founders', in order.
     pub reserved_peers: Vec<MemberId>,
-    /// The rate at which the segments before the stored log are fetched.
+    /// The rate of each of these: the backfill, shard repair, and the fragments that peers request.
     pub history_bytes_per_second: u64,
+    /// The size of the data directory above which segments are pruned. With `None` it is not measured.
+    pub disk_limit: Option<DiskLimit>,
     /// For a mirror, the number of upstream servers, which are its peers in place of the members.
     pub upstream_count: Option<usize>,
 }
@@ -55,6 +58,7 @@ impl Default for LedgerConfig {
             known_transitions: Vec::new(),
             reserved_peers: Vec::new(),
             history_bytes_per_second: 2_500_000,
+            disk_limit: None,
             upstream_count: None,
         }
     }
@@ -71,6 +75,8 @@ pub enum LedgerInput {
     Request(LedgerRequest),
     /// A verified certificate that a client has presented (R7).
     Evidence(Box<CommitCertificate>),
+    /// Asks for the sealed stripe with this position (H4). The caller limits the rate.
+    ReadStripe(Position),
     /// The result of [`LedgerJob::run`]. Jobs may complete in any order, and none may be dropped.
     JobCompleted(LedgerJobResult),
 }
@@ -94,6 +100,8 @@ pub enum LedgerOutput {
     /// The servers to keep links with, and their peer indexes: in the first poll of a ledger with a
     /// keyring, and after each change.
     Peers(Arc<crate::link::PeerDirectory>),
+    /// Answers all [`LedgerInput::ReadStripe`] of this position. It is `None` after a timeout.
+    Stripe(Position, Option<Arc<super::SealedStripe>>),
     /// The state for the API and metrics: in the first poll, when the day or `verified_day`
     /// changes, and otherwise about once a second.
     Status(Box<LedgerStatus>),
@@ -160,6 +168,7 @@ pub struct LedgerStatus {
     pub unrepaired_range: Option<UnrepairedRange>,
     pub sealing: super::sealing::SealingStatus,
     pub joining: super::JoiningStatus,
+    pub storage: StorageStatus,
     pub counters: LedgerCounters,
 }
 

@@ -1,14 +1,13 @@
 //! Work that the driver runs outside the ledger's thread.
 
 use super::day::{SegmentsJob, SegmentsResult};
-use super::joining::{JoiningJob, JoiningResult};
 use super::membership::{CoinJob, CoinResult, Participant};
-use super::sealing::{SealingJob, SealingResult};
+use super::sealing::{HistoryStores, SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
-use super::{PendingSync, StoreError};
+use super::{PendingSync, StoreError, history, joining};
 use crate::{Context, Timestamp};
 use rampart_types::day_proof::DayProver;
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 /// Tells the driver where to run a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +32,38 @@ pub enum JobKind {
     History,
 }
 
+type StepFunction<Step> = Box<dyn FnOnce(&Context, &HistoryStores) -> Step + Send>;
+
+/// Reads and writes files, for a thread that may block.
+pub(super) struct StoreJob<Step>(HistoryStores, StepFunction<Step>);
+
+pub(super) struct StoreResult<Step>(pub Box<Step>);
+
+impl<Step> fmt::Debug for StoreJob<Step> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StoreJob")
+    }
+}
+
+impl<Step> fmt::Debug for StoreResult<Step> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StoreResult")
+    }
+}
+
+impl<Step> StoreJob<Step> {
+    pub fn new(
+        stores: &HistoryStores,
+        run: impl FnOnce(&Context, &HistoryStores) -> Step + Send + 'static,
+    ) -> Self {
+        Self(stores.clone(), Box::new(run))
+    }
+
+    fn run(self, context: &Context) -> StoreResult<Step> {
+        StoreResult(Box::new(self.1(context, &self.0)))
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Work {
     Chain { prover: DayProver, step_count: u64, due_at: Timestamp },
@@ -43,7 +74,8 @@ pub(super) enum Work {
     Sync(PendingSync),
     DayRecords(Vec<PendingSync>),
     Sealing(SealingJob),
-    Joining(JoiningJob),
+    Joining(StoreJob<joining::Step>),
+    History(StoreJob<history::Step>),
 }
 
 #[derive(Debug)]
@@ -56,7 +88,8 @@ pub(super) enum WorkResult {
     Sync(Result<(), StoreError>),
     DayRecords(Result<(), StoreError>),
     Sealing(SealingResult),
-    Joining(JoiningResult),
+    Joining(StoreResult<joining::Step>),
+    History(StoreResult<history::Step>),
 }
 
 /// Work for a worker thread.
@@ -84,7 +117,7 @@ impl LedgerJob {
             Work::Sync(_) => JobKind::Sync,
             Work::DayRecords(_) => JobKind::DayRecords,
             Work::Sealing(ref job) => job.kind,
-            Work::Joining(_) => JobKind::History,
+            Work::Joining(_) | Work::History(_) => JobKind::History,
         }
     }
 
@@ -128,6 +161,7 @@ impl LedgerJob {
             Work::Chunk(job) => WorkResult::Chunk(job.run(context)),
             Work::Coin(job, participant) => WorkResult::Coin(job.run(&participant)),
             Work::Joining(job) => WorkResult::Joining(job.run(context)),
+            Work::History(job) => WorkResult::History(job.run(context)),
             Work::Sealing(job) => WorkResult::Sealing(job.run()),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
             Work::DayRecords(steps) => WorkResult::DayRecords(

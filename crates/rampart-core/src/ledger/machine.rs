@@ -7,6 +7,7 @@ use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorde
 use super::effects::Effects;
 use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
+use super::history::History;
 use super::job::WorkResult;
 use super::joining::Joining;
 use super::log::Log;
@@ -50,6 +51,7 @@ pub struct Ledger {
     serving: Serving,
     sealer: Sealer,
     joining: Joining,
+    history: History,
     effects: Effects,
     is_halted: bool,
     next_status_at: Timestamp,
@@ -94,7 +96,8 @@ impl Ledger {
         });
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
-            joining: Joining::new(&context, &config, &log, member_id),
+            joining: Joining::new(&context, &config, &log),
+            history: History::new(&context, &config, &log, (member_id, source_seed)),
             sealer: Sealer::new(&context, member_id, log.store.get_history_stores()),
             log,
             current_day,
@@ -167,6 +170,7 @@ impl Ledger {
             LedgerInput::Request(LedgerRequest::Observe(peer, certificate)) => {
                 _ = self.observe_certificate(peer, &certificate)
             }
+            LedgerInput::ReadStripe(position) => self.history.start_read(position, effects.now),
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
                 WorkResult::Recomputation(prover) => {
@@ -192,6 +196,12 @@ impl Ledger {
                         self.next_status_at = effects.now;
                     }
                 }
+                WorkResult::History(result) => self.history.handle_result(
+                    result,
+                    &mut self.joining,
+                    &mut self.sources,
+                    effects,
+                ),
                 WorkResult::Sealing(result) => {
                     if self.sealer.handle_result(result, &self.log, effects.now)? {
                         self.next_status_at = effects.now;
@@ -258,6 +268,10 @@ impl Ledger {
             LedgerMessage::DayShare { day, share, is_reply_requested } => {
                 self.day_shares.handle_share(sender, day, share, is_reply_requested, effects);
             }
+            LedgerMessage::Request(DataRequest::Fragments(request)) => {
+                self.history.handle_request(sender, request, effects)
+            }
+            LedgerMessage::Fragments(reply) => self.history.handle_reply(sender, *reply, effects),
             LedgerMessage::Request(request) => {
                 self.serving.answer_request(&self.log, sender, request, effects)
             }
@@ -342,6 +356,7 @@ impl Ledger {
         self.catch_up.handle_entry_reply(reply, sources, effects);
         self.body_fetcher.handle_reply(reply, sources, effects);
         self.sealer.handle_reply(reply, sources, effects);
+        self.history.fetcher.handle_entries(reply, sources, effects);
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
@@ -402,10 +417,13 @@ impl Ledger {
         } else {
             effects.schedule_poll(effects.now);
         }
-        self.sealer.poll(&self.log, &mut self.effects);
+        self.sealer.poll(&self.log, self.history.has_room_for_shard(), &mut self.effects);
         self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
         self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
-        self.joining.poll(&mut self.log, &mut self.catch_up, &mut self.sources, &mut self.effects);
+        let Self { log, joining, history, sources, effects, .. } = self;
+        let has_room = history.has_room_for_segment();
+        joining.poll(log, &mut self.catch_up, (&mut history.fetcher, has_room), sources, effects);
+        history.poll((log, self.membership.get_directory()), joining, sources, effects);
         if self.joining.needs_next_entries() {
             self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         }
@@ -449,6 +467,7 @@ impl Ledger {
             unrepaired_range: self.repair.get_unrepaired_range(),
             sealing: self.sealer.get_status().clone(),
             joining: self.joining.get_status(),
+            storage: self.history.get_status(),
             counters: self.effects.counters,
         };
         let state = (

@@ -20,6 +20,9 @@ pub enum StoreError {
     /// The result depends on entries before this position, which is the first stored one.
     #[error("this server stores no entry before position {0}")]
     Pruned(Position),
+    /// The read can continue once the ledger has fetched the stripe with this position (H4).
+    #[error("the pruned stripe with position {0} has not been fetched")]
+    MissingStripe(Position),
 }
 
 impl From<std::io::Error> for StoreError {

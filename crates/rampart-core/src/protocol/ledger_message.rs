@@ -3,6 +3,7 @@
 use super::consensus_message::Payload;
 use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::fragments::FragmentSet;
 use rampart_types::{
     BlsSignature, CertifiedState, CommitCertificate, ConfigurationNumber, Day, Digest, Position,
     Seal, ServerIndex, SignatureShare, Transition,
@@ -36,6 +37,37 @@ impl From<RangeInclusive<Position>> for PositionRange {
     }
 }
 
+/// Which fragments of a stripe a server asks for (H4, H5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum FragmentSelection {
+    /// Those in the recipient's shard, from this index on.
+    Stored { first_index: u16 },
+    /// Those in the recipient's shard that its active configuration assigns to `member`.
+    Copied { member: ServerIndex },
+    /// All that it assigns to `member`. The recipient fetches the stripe if it has to.
+    Computed { member: ServerIndex },
+}
+
+/// Asks for fragments of the stripe that starts at `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FragmentRequest {
+    pub position: Position,
+    pub generation: Position,
+    pub selection: FragmentSelection,
+}
+
+/// Answers a [`FragmentRequest`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FragmentReply {
+    pub request: FragmentRequest,
+    /// Empty if the sender has none.
+    pub fragments: FragmentSet,
+    /// Whether the sender has further fragments, with higher indexes.
+    pub has_more: bool,
+    /// The first position whose entry the sender stores.
+    pub first_position: Position,
+}
+
 /// Stored data that one server asks of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum DataRequest {
@@ -59,6 +91,8 @@ pub enum DataRequest {
     },
     /// Like `Entries`, for a range before the requester's log. No download waits for it.
     OldEntries(PositionRange),
+    /// Only a peer gets an answer, because fragments can reproduce an erased body.
+    Fragments(FragmentRequest),
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
@@ -132,6 +166,8 @@ pub enum LedgerMessage {
     StripeTable { segment_index: u64, generation: Position, table: Payload },
     /// Answers [`DataRequest::OldEntries`].
     OldEntries { range: PositionRange, chunk: Box<LogChunk> },
+    /// Answers [`DataRequest::Fragments`]. Many peers get one request, so the requester tracks it apart.
+    Fragments(Box<FragmentReply>),
 }
 
 impl LedgerMessage {
@@ -170,6 +206,7 @@ impl LedgerMessage {
         matches!(
             self,
             Self::Manifest { .. }
+                | Self::Fragments(_)
                 | Self::SnapshotChunk { .. }
                 | Self::StripeTable { .. }
                 | Self::OldEntries { .. }

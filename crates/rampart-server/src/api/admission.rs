@@ -168,7 +168,8 @@ fn check_events(
 ) -> Vec<Check> {
     let (handle, position) = (&api.handle, label.committed_position);
     let max_expiry_position = position + 1 + handle.get_federation().get_parameters().replay_window;
-    let parameters = handle.get_parameters();
+    let (parameters, is_disk_full) =
+        (handle.get_parameters(), handle.get_ledger_status().storage.is_full);
     let ages = AccountAge::look_up_authors(handle, events.iter().map(|it| &it.event), label.day);
     let decide = |index: usize, event: VerifiedEvent, logged: Option<Outcome>| match logged {
         Some(outcome) => Check::Decided(outcome),
@@ -185,6 +186,12 @@ fn check_events(
                 && api.pending.lock().get_event(&event.get_id()).is_none()
             {
                 return build_refusal(ErrorCode::HistoryPruned);
+            }
+            if is_disk_full
+                && event.get_kind() != rampart_types::EventKind::Control
+                && api.pending.lock().get_event(&event.get_id()).is_none()
+            {
+                return build_refusal(ErrorCode::Unavailable);
             }
             Check::Admissible(event, ages[index])
         }

@@ -72,7 +72,7 @@ impl ChunkCache {
         let (first_position, cell) = chunks.find_or_insert(position, LIST_BYTES / chunk_bytes);
         let load_chunk = || {
             let positions = first_position..=api.handle.get_label().committed_position;
-            api.read_entries(class, lease, chunk_bytes / TYPICAL_ENTRY_BYTES, move |log| {
+            api.read_history(class, lease, chunk_bytes / TYPICAL_ENTRY_BYTES, move |log| {
                 Ok(encode_chunk(&log.read_entries(positions, chunk_bytes)?))
             })
         };

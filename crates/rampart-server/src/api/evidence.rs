@@ -64,7 +64,7 @@ async fn assess_checkpoint(
     checkpoint: Checkpoint,
 ) -> Result<EvidenceOutcome, ErrorReply> {
     let epoch = api.handle.get_federation().epoch;
-    api.read_log(lease, move |log| {
+    api.read_history(lease.class, lease, 0, move |log| {
         let head = log.get_head().map(|head| head.certificate.checkpoint);
         assess_evidence(checkpoint, epoch, head, |size| {
             Ok(log.read_subtree_hashes(slice::from_ref(&(0..size.0)))?[0])

@@ -84,6 +84,9 @@ struct Api {
     worker_count: usize,
 }
 
+/// A proof needs at most two pruned stripes, and pruning may overtake a read meanwhile.
+const MAX_HISTORY_ATTEMPT_COUNT: usize = 8;
+
 /// Serves the API on `listeners` until the future is dropped. It opens at most `descriptor_count`
 /// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`]. `stream_runtime` is a handle of the
 /// result of [`build_stream_runtime`].
@@ -166,6 +169,37 @@ impl Api {
         let job = move || read(&reader).map_err(convert_store_error);
         pool.run_job(lease, entry_count, job).await
     }
+
+    /// Like [`Self::read_entries`], but fetches each pruned stripe that `read` needs, and repeats it (H4).
+    async fn read_history<T: Send + 'static>(
+        &self,
+        class: shares::RequestClass,
+        lease: &Arc<Lease>,
+        entry_count: usize,
+        read: impl FnOnce(&LogReader) -> Result<T, StoreError> + Clone + Send + 'static,
+    ) -> Result<T, ErrorReply> {
+        let (pool, log) = (self.read_pools.get_pool(class), self.handle.get_log_reader());
+        let mut stripes = Vec::new();
+        for _ in 0..MAX_HISTORY_ATTEMPT_COUNT {
+            let (reader, read) = (log.with_old_stripes(stripes.clone()), read.clone());
+            let first_position = log.get_first_position();
+            match pool.run_job(lease, entry_count, move || read(&reader)).await {
+                Err(StoreError::MissingStripe(position)) => {
+                    let stripe = self.handle.read_stripe_for(lease.connection_id.0, position).await;
+                    stripes.push(stripe.ok_or_else(|| ErrorReply {
+                        message: format!(
+                            "the peers have not supplied the pruned position {position} in time"
+                        ),
+                        ..convert_store_error(StoreError::Pruned(log.get_first_position()))
+                    })?);
+                }
+                // Pruning has overtaken the read.
+                Err(_) if log.get_first_position() > first_position => {}
+                result => return result.map_err(convert_store_error),
+            }
+        }
+        Err(convert_store_error(StoreError::Pruned(log.get_first_position())))
+    }
 }
 
 /// Keeps the text of an I/O error, which may name paths, in the operator's log.
@@ -177,6 +211,7 @@ fn convert_store_error(error: StoreError) -> ErrorReply {
             first_indexed_position: Some(position),
             ..ErrorReply::new(ErrorCode::HistoryPruned, error)
         },
+        StoreError::MissingStripe(_) => ErrorReply::new(ErrorCode::HistoryPruned, error),
         StoreError::Io(_) => ErrorCode::StorageError.into(),
     }
 }

@@ -140,7 +140,7 @@ pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult 
         let entries = log.read_entries(positions, max_bytes)?;
         Ok(build_json_page(snapshot.get_label(), &entries, page.from + entries.len() as u64))
     };
-    api.read_entries(lease.class, lease, entry_count, read_reply).await
+    api.read_history(lease.class, lease, entry_count, read_reply).await
 }
 
 /// At the end of the log, an ascending page waits until `deadline` for its first match.
@@ -176,7 +176,7 @@ async fn get_matches(
                 false => build_json_page(job_snapshot.get_label(), &matches.entries, matches.next),
             }))
         };
-        match api.read_entries(lease.class, lease, cost, read_page).await? {
+        match api.read_history(lease.class, lease, cost, read_page).await? {
             Ok(reply) => return Ok(reply),
             Err(next) => page.from = next,
         }
@@ -215,7 +215,7 @@ pub(super) async fn search_stream(
     let limits = build_search_limits(MAX_PAGE_ENTRY_COUNT, max_bytes, false);
     let search =
         move |log: &LogReader| log.search_entries(&filter, positions, Order::Ascending, limits);
-    api.read_entries(class, lease, cost, search).await
+    api.read_history(class, lease, cost, search).await
 }
 
 fn build_json_page(label: Label, entries: &[Entry], next: Position) -> reply::Reply {

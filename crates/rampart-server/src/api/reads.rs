@@ -60,7 +60,8 @@ pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> Ap
     let read_proof = move |log: &LogReader| {
         Ok((log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?))
     };
-    let (proof, entry) = api.read_log(&request.lease, read_proof).await?;
+    let (proof, entry) =
+        api.read_history(request.lease.class, &request.lease, 0, read_proof).await?;
     let certificate =
         snapshot.certificate.as_deref().filter(|_| log_size == snapshot.position).cloned();
     let entry = JsonEntry::from(&entry);
@@ -85,8 +86,11 @@ pub(super) async fn get_consistency_proof(api: &Arc<Api>, request: &Request) -> 
     if let Some(response) = check_served(&snapshot, "old_size or new_size", new_size) {
         return Ok(response);
     }
-    let proof =
-        api.read_log(&request.lease, move |log| log.prove_consistency(old_size, new_size)).await?;
+    let proof = api
+        .read_history(request.lease.class, &request.lease, 0, move |log| {
+            log.prove_consistency(old_size, new_size)
+        })
+        .await?;
     Ok(snapshot.build_json(ConsistencyReply { old_size, new_size, proof }))
 }
 
@@ -157,7 +161,8 @@ pub(super) async fn get_day(api: &Arc<Api>, request: &Request) -> ApiResult {
         let entry = read_served_entry(log, log.get_day_end_position(day).unwrap_or_default())?;
         Ok((JsonEntry::from(&entry), log.read_day_record(DayRecordKey::Proof(day))?))
     };
-    let (entry, record) = api.read_log(&request.lease, read_day).await?;
+    let (entry, record) =
+        api.read_history(request.lease.class, &request.lease, 0, read_day).await?;
     let certificate = entry.day_end.clone().ok_or(ErrorCode::StorageError)?.certificate;
     let proof = record
         .and_then(|bytes| borsh::from_slice::<DayProof>(&bytes).ok())

@@ -58,7 +58,9 @@ pub(super) fn get_status(api: &Api) -> Reply {
         suggested_expiry_position: snapshot.position + parameters.replay_window.div_ceil(2),
         registration_work_bits: (handle.get_parameters())
             .compute_registration_work_bits(handle.get_log_reader().count_day_registrations()),
-        is_accepting_events: admissions == [Admission::Open; 2] && !pending.is_full(),
+        is_accepting_events: admissions == [Admission::Open; 2]
+            && !pending.is_full()
+            && !ledger.storage.is_full,
         is_recovering: consensus.is_recovering,
         is_follower: consensus.is_follower,
         catch_up_target: ledger.catch_up_target,
@@ -80,6 +82,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         submit_latency_ms: api.metrics.get_latency_quantiles(),
         disk: handle.0.health.get_disk_space(),
         history: get_history_status(api),
+        storage: handle.get_storage_status(),
         membership: handle.get_membership_status(),
         limits: get_limits(api),
     };

@@ -39,5 +39,5 @@ pub(super) async fn get_stripe(api: &Arc<Api>, request: &Request) -> ApiResult {
         let page = pages::read_page(log, certificate, positions, max_bytes)?;
         Ok(reply::build_reply(snapshot.get_label(), BINARY_ENTRIES_MEDIA_TYPE, encode(&page)))
     };
-    api.read_entries(lease.class, lease, (entry_count - offset) as usize, read_stripe).await
+    api.read_history(lease.class, lease, (entry_count - offset) as usize, read_stripe).await
 }

@@ -5,7 +5,8 @@ use super::request::{self, Request, RequestHead, build_request_error};
 use super::shares::RequestClass;
 use super::{Api, snapshot::Snapshot};
 use rampart_core::ledger::answer_mirror;
-use rampart_core::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES, SyncReply};
+use rampart_core::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES, Payload, SyncReply};
+use rampart_storage::LogReader;
 use rampart_types::{Position, encode};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
@@ -57,8 +58,25 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
         _ => (RequestClass::History, MAX_COST_ENTRY_COUNT),
     };
     let epoch = api.handle.get_federation().epoch;
-    let read = move |log: &_| Ok(encode(&SyncReply::Message(answer_mirror(log, epoch, message))));
-    let bytes = api.read_entries(class, &request.lease, entry_count as usize, read).await?;
+    let read = move |log: &LogReader| {
+        let reply = match message {
+            // A mirror gets no fragments, so its upstream servers decode pruned stripes for it (H4).
+            LedgerMessage::Request(DataRequest::UnverifiedEntries(range))
+                if (Position(1)..log.get_first_position().min(range.last + 1))
+                    .contains(&range.first) =>
+            {
+                let (bytes, _) =
+                    log.read_encoded_entries(range.first..=range.last, MAX_CHUNK_BYTES)?;
+                Some(LedgerMessage::UnverifiedEntries {
+                    range,
+                    runs: vec![(range.first, Payload(bytes))],
+                })
+            }
+            _ => answer_mirror(log, epoch, message),
+        };
+        Ok(encode(&SyncReply::Message(reply)))
+    };
+    let bytes = api.read_history(class, &request.lease, entry_count as usize, read).await?;
     Ok(reply::build_reply(api.handle.get_label(), SYNC_MEDIA_TYPE, bytes))
 }
 

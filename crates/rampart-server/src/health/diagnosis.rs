@@ -39,6 +39,7 @@ pub(super) fn diagnose_server(
         diagnosis.check_upstreams();
         diagnosis.check_repair();
         diagnosis.check_sealing();
+        diagnosis.check_storage();
         diagnosis.check_day();
         diagnosis.explain_state(state);
     }
@@ -52,9 +53,11 @@ pub(super) fn get_grace_period(handle: &ServerHandle, code: CauseCode) -> Durati
             get_day_duration(handle) / 10 + handle.get_config().get_freshness_bound() * 2
         }
         // The first attempt of a repair can precede the links to the peers, and a burst delays rounds.
-        CauseCode::MissingEntries | CauseCode::ConflictingCopies | CauseCode::SlowServers => {
-            handle.get_config().get_freshness_bound()
-        }
+        CauseCode::PruningDelayed
+        | CauseCode::RepairingShards
+        | CauseCode::MissingEntries
+        | CauseCode::ConflictingCopies
+        | CauseCode::SlowServers => handle.get_config().get_freshness_bound(),
         // It outlasts the restart of a member.
         CauseCode::QuorumMarginLow => handle.get_config().get_freshness_bound() * 12,
         _ => Duration::ZERO,
@@ -260,6 +263,43 @@ impl Diagnosis<'_> {
         let status = self.handle.get_ledger_status();
         if let Some(error) = status.joining.error.clone().or(status.sealing.error.clone()) {
             self.add_cause(CauseCode::SealingDelayed, error);
+        }
+    }
+
+    fn check_storage(&mut self) {
+        let status = self.handle.get_storage_status();
+        let [used, capacity] =
+            [status.used_bytes, status.capacity_bytes.unwrap_or(0)].map(|it| it as f64 / 1e9);
+        if status.is_full {
+            let message = "the file system of data/ is full except for its reserve; this server accepts \
+                           only control events, and stores no new shard";
+            self.add_cause(CauseCode::DiskFull, message);
+        }
+        if let Some(wait) = status.pruning_wait {
+            let error = status.pruning_error.map(|it| format!(": {it}")).unwrap_or_default();
+            let message = format!(
+                "data/ has {used:.2} GB, above its limit of {capacity:.2} GB, because {wait}{error}"
+            );
+            self.add_cause(CauseCode::PruningDelayed, message);
+        } else if let Some(day_count) = status.max_bytes.and(status.days_until_full)
+            && day_count < disk_space::PRUNING_WARNING_DAY_COUNT
+        {
+            let message = format!(
+                "the data that is never pruned reaches the limit of {capacity:.2} GB in {day_count} days"
+            );
+            self.add_cause(CauseCode::LowDiskSpace, message);
+        }
+        let count = status.missing_shard_count;
+        match status.shard_error {
+            Some(error) => self.add_cause(
+                CauseCode::ShardRepairDelayed,
+                format!("this member lacks {count} shards; {error}"),
+            ),
+            None if count > 0 => self.add_cause(
+                CauseCode::RepairingShards,
+                format!("this member is restoring {count} shards"),
+            ),
+            None => {}
         }
     }
 

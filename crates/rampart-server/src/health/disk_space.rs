@@ -2,7 +2,8 @@
 
 use crate::{ServerHandle, read_clock};
 use rampart_core::Timestamp;
-use rampart_types::api::{DiskSpace, ServerState};
+use rampart_types::DECODING_FRAGMENT_COUNT;
+use rampart_types::api::{DiskSpace, PruningWait, ServerState, StorageStatus};
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -12,6 +13,10 @@ const GROWTH_WINDOW: Duration = Duration::from_secs(3600);
 const MIN_GROWTH_WINDOW: Duration = Duration::from_secs(60);
 /// The time that an operator gets to add space.
 const WARNING_DAY_COUNT: u64 = 7;
+/// The same on a server that prunes. Its shards grow slowly, so an earlier warning costs little space.
+pub(super) const PRUNING_WARNING_DAY_COUNT: u64 = 30;
+/// The share of a segment that stays after pruning besides its shard: the table, the stripe roots and the seal.
+const METADATA_SHARE: f64 = 0.0002;
 
 /// Returns whether the free space lasts less than [`WARNING_DAY_COUNT`] days, or is below a tenth
 /// of the file system, taken as 1 to 10 GB.
@@ -45,13 +50,43 @@ impl GrowthWindow {
     }
 }
 
+/// Returns the share of the log's growth that stays in `data/`.
+fn estimate_retained_share(handle: &ServerHandle) -> f64 {
+    let storage = &handle.get_ledger_status().storage;
+    let is_blocked = storage.pruning_wait.is_some_and(|it| it != PruningWait::Retention);
+    let fragment_count = match handle.get_member_index() {
+        Some(_) if storage.shard_bytes > 0 => {
+            handle.get_configuration().get_committee().get_shard_fragment_count()
+        }
+        _ => 0,
+    };
+    let segment_share =
+        if storage.max_bytes.is_none() || is_blocked { 1.0 } else { METADATA_SHARE };
+    segment_share + fragment_count as f64 / DECODING_FRAGMENT_COUNT as f64
+}
+
+impl ServerHandle {
+    /// Returns the ledger's last measurement of `data/`, with the time until that is full.
+    pub fn get_storage_status(&self) -> StorageStatus {
+        let status = self.get_ledger_status().storage.clone();
+        let growth = self.0.health.get_disk_space().map_or(0, |it| it.growth_bytes_per_day);
+        let retained_bytes = status.used_bytes.saturating_sub(status.prunable_bytes);
+        let free_bytes = status.capacity_bytes.map(|it| it.saturating_sub(retained_bytes));
+        StorageStatus {
+            days_until_full: free_bytes.and_then(|it| it.checked_div(growth)),
+            ..status
+        }
+    }
+}
+
 /// Updates the server's [`DiskSpace`] forever. A blocked file system delays only this task.
 pub(crate) async fn monitor_disk_space(handle: ServerHandle, data_directory: PathBuf) {
     let mut window = GrowthWindow::default();
     loop {
         let is_current = handle.get_label().state == ServerState::Current;
         let stored_bytes = is_current.then(|| handle.get_log_reader().estimate_stored_bytes());
-        let growth_bytes_per_day = window.add_sample(read_clock(), stored_bytes);
+        let log_growth = window.add_sample(read_clock(), stored_bytes);
+        let growth_bytes_per_day = (log_growth as f64 * estimate_retained_share(&handle)) as u64;
         let path = data_directory.clone();
         let result = tokio::task::spawn_blocking(move || rustix::fs::statvfs(path).ok()).await;
         *handle.0.health.disk_space.lock() = result.ok().flatten().map(|statistics| DiskSpace {

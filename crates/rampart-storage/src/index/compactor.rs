@@ -88,6 +88,19 @@ impl IndexCompactor {
         self.obsolete_names.extend(descriptors.filter_map(|run| run.get_file_name()));
     }
 
+    /// Drops the runs that end at or before `last_position`, and the merges that read them.
+    pub fn remove_runs(&mut self, last_position: Position) {
+        let is_pruned = |run: &Arc<Run>| run.descriptor.last_position <= last_position;
+        let runs = Vec::from_iter(self.index.get_runs().iter().filter(|it| is_pruned(it)).cloned());
+        if !runs.is_empty() {
+            self.index.replace_runs(&runs, Vec::new());
+        }
+        let merges = self.merges.extract_if(.., |_, merge| is_pruned(&merge.inputs[0]));
+        let descriptors =
+            merges.map(|it| it.1.output.descriptor).chain(runs.iter().map(|it| it.descriptor));
+        self.obsolete_names.extend(descriptors.filter_map(|run| run.get_file_name()));
+    }
+
     /// Adds the `records` of `positions`, which end before the log. A run may still cover the last of them.
     pub fn prepend_run(
         &mut self,
@@ -152,7 +165,8 @@ impl IndexCompactor {
         };
         let damaged = damaged_run.descriptor;
         let last = damaged.last_position;
-        let first = damaged.first_position.max(last - self.config.flush_entry_count);
+        let first_stored = damaged.first_position.max(self.segments.get_first_position());
+        let first = first_stored.max(last - self.config.flush_entry_count);
         let is_needed = |it: &RangeInclusive<Position>| *it.start() <= last && *it.end() >= first;
         let mut records = Vec::new();
         let add_records = |entries: &[_]| records.extend(self.index.build_records(entries));
@@ -162,7 +176,7 @@ impl IndexCompactor {
             return Ok(Progress::Idle);
         }
         let mut new_runs = Vec::new();
-        if first > damaged.first_position {
+        if first > first_stored {
             let remainder =
                 RunDescriptor { file_number: None, last_position: first - 1, ..damaged };
             new_runs.push(Run::open(&*self.disk, &self.config, remainder)?);

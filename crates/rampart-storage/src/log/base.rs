@@ -1,6 +1,6 @@
 //! A log whose first stored position is above 1. A snapshot gives the state before it (N2).
 //!
-//! An installation moves the first position up, and the backfill moves it down one segment at a time.
+//! An installation and pruning move the first position up, and the backfill moves it down one segment at a time.
 
 use super::Log;
 use super::manifest::LogTip;

@@ -149,6 +149,36 @@ impl Log {
         self.write_manifest(state)
     }
 
+    /// Starts the log after `last_position`, which ends a segment, and then calls `remove_files`.
+    /// `write_base` precedes the manifest. Returns `false` if a start still needs those entries.
+    pub(super) fn remove_prefix(
+        &self,
+        last_position: Position,
+        write_base: impl FnOnce() -> io::Result<()>,
+        remove_files: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let state = &mut self.flush_queue.state.lock();
+        if self.flush_queue.is_manifest_invalid.load(Ordering::SeqCst) {
+            return Ok(false);
+        }
+        if last_position >= self.segments.get_first_position() {
+            let tip = &state.flushed_tip;
+            if tip.first_detached_file.unwrap_or(tip.get_log_size()).min(tip.get_log_size())
+                <= last_position
+            {
+                return Ok(false);
+            }
+            write_base()?;
+            // A lookup compares its range with the first position after it has read the index.
+            self.segments.remove_prefix(last_position + 1);
+            state.compactor.remove_runs(last_position);
+            state.uncompacted_segments.retain(|position| *position > last_position);
+            self.tree.sync_files()?;
+            self.write_manifest(state)?;
+        }
+        remove_files().map(|()| true)
+    }
+
     /// Writes the manifest of the oldest pending tip, and returns whether there was one.
     fn flush_pending_tip(&self, state: &mut MaintenanceState) -> LogResult<bool> {
         let pending_tips = &self.flush_queue.pending_tips;

@@ -11,6 +11,8 @@ mod filters;
 mod head_file;
 mod maintenance;
 mod manifest;
+mod old_stripes;
+mod pruning;
 mod reader;
 mod recovery;
 mod scrubber;
@@ -79,7 +81,7 @@ impl Log {
             return Err(failure.clone());
         }
         write().map_err(|error| match StoreError::from(error) {
-            error @ StoreError::Corrupt(_) => error,
+            error @ (StoreError::Corrupt(_) | StoreError::Pruned(_)) => error,
             error => self.failure.get_or_init(|| error).clone(),
         })
     }

@@ -1,12 +1,14 @@
 //! Concurrent access to the synced part of the log.
 
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
+use super::old_stripes::limit_entries;
 use super::{Log, convert_io_error};
 use crate::checksum::read_sealed_file;
 use crate::error::LogResult;
+use crate::tree::NodeReader;
 use bytes::Bytes;
 use rampart_core::ledger::control::ActivatedChange;
-use rampart_core::ledger::{DayRecordKey, StoreError};
+use rampart_core::ledger::{DayRecordKey, SealedStripe, StoreError};
 use rampart_types::{
     AccountKey, CertifiedState, Day, DayEnd, Digest, Entry, Event, EventId, Position, Transition,
     merkle,
@@ -22,6 +24,8 @@ pub struct LogReader {
     pub(super) log: Arc<Log>,
     /// Why a read-only log may end before a commit that was durable.
     pub(crate) doubt_cause: Option<Arc<str>>,
+    /// See [`Self::with_old_stripes`].
+    pub(super) old_stripes: Option<Vec<Arc<SealedStripe>>>,
 }
 
 impl LogReader {
@@ -70,7 +74,15 @@ impl LogReader {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError> {
-        self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)
+        let Some(entries) =
+            self.read_old_stripe(Position(1).max(*positions.start()), &positions)?
+        else {
+            return self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes);
+        };
+        let mut bytes = Vec::new();
+        let entries = limit_entries(entries.into_iter(), max_bytes);
+        let entry_count = entries.map(|entry| entry.encode_into(&mut bytes)).count();
+        Ok((bytes.into(), entry_count as u64))
     }
 
     /// Returns the result of [`Self::read_encoded_entries`], decoded.
@@ -132,9 +144,19 @@ impl LogReader {
         }
     }
 
+    fn read_nodes<T>(
+        &self,
+        read: impl FnOnce(&mut NodeReader) -> LogResult<T>,
+    ) -> Result<T, StoreError> {
+        self.log.read_tree(&self.log.get_served_tip(), |tree| {
+            tree.old_stripes = self.old_stripes.clone();
+            read(tree)
+        })
+    }
+
     /// Returns the root of each RFC 6962 subtree, given as a range of leaf indexes.
     pub fn read_subtree_hashes(&self, subtrees: &[Range<u64>]) -> Result<Vec<Digest>, StoreError> {
-        self.log.read_tree(&self.log.get_served_tip(), |tree| {
+        self.read_nodes(|tree| {
             subtrees.iter().map(|leaves| tree.read_subtree_hash(leaves.clone())).collect()
         })
     }
@@ -145,8 +167,7 @@ impl LogReader {
         position: Position,
         log_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
-        self.log
-            .read_tree(&self.log.get_served_tip(), |tree| tree.prove_inclusion(position, log_size))
+        self.read_nodes(|tree| tree.prove_inclusion(position, log_size))
     }
 
     /// Returns the result of [`Self::prove_inclusion`] if it needs no disk read.
@@ -185,8 +206,7 @@ impl LogReader {
         old_size: Position,
         new_size: Position,
     ) -> Result<Vec<Digest>, StoreError> {
-        self.log
-            .read_tree(&self.log.get_served_tip(), |it| it.prove_consistency(old_size, new_size))
+        self.read_nodes(|tree| tree.prove_consistency(old_size, new_size))
     }
 
     /// Returns the first intact state whose log size is at least `min_log_size`.

@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use rampart_core::ledger::sealing::HistoryStores;
 use rampart_core::ledger::snapshot::LogBase;
 use rampart_core::ledger::{
-    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, ObjectStore, PendingSync, StoreError,
+    CertifiedBlock, DayRecordKey, EntryRun, LedgerStore, ObjectStore, PendingSync,
+    RETAINED_SEGMENT_COUNT, StoreError,
 };
 use rampart_types::{
     AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
@@ -98,7 +99,7 @@ impl LogStore {
     }
 
     pub fn create_reader(&self) -> LogReader {
-        LogReader { log: self.log.clone(), doubt_cause: None }
+        LogReader { log: self.log.clone(), doubt_cause: None, old_stripes: None }
     }
 
     pub fn create_maintenance(&self) -> LogMaintenance {
@@ -155,10 +156,13 @@ impl LogStore {
 
     fn is_flush_due(&self) -> bool {
         let (tip, flush_tip, config) = (&self.tip, &self.flush_tip, &self.log.config);
+        // Only a flushed segment can be pruned.
+        let flush_bytes = config
+            .flush_bytes
+            .min(self.max_segment_bytes.saturating_mul(RETAINED_SEGMENT_COUNT / 2));
         self.is_writable
             && (tip.get_log_size() >= flush_tip.get_log_size() + config.flush_entry_count.max(1)
-                || tip.entry_bytes
-                    >= flush_tip.entry_bytes.saturating_add(config.flush_bytes.max(1)))
+                || tip.entry_bytes >= flush_tip.entry_bytes.saturating_add(flush_bytes.max(1)))
     }
 
     fn append_block(&mut self, block: &CertifiedBlock) -> LogResult<()> {
@@ -444,7 +448,10 @@ impl LedgerStore for LogStore {
     }
 
     fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError> {
-        self.log.clone().guard_write(|| self.store_verified_entries(candidates))
+        match self.log.clone().guard_write(|| self.store_verified_entries(candidates)) {
+            Err(StoreError::Pruned(_)) => Ok(Vec::new()),
+            result => result,
+        }
     }
 }
 

@@ -50,13 +50,17 @@ pub(crate) struct SegmentSet {
 
 /// Returns the first position of each segment of which `files` has the records or the offset table.
 pub(crate) fn list_stored_segments(files: &BTreeMap<String, u64>) -> BTreeSet<Position> {
-    let parse_name = |name: &String| {
-        [ENTRIES_PREFIX, OFFSETS_PREFIX].into_iter().find_map(|prefix| {
-            let position = Position(name.strip_prefix(prefix)?.parse().ok()?);
-            (position.0 > 0 && format_file_name(prefix, position) == *name).then_some(position)
-        })
-    };
-    files.keys().filter_map(parse_name).collect()
+    let names =
+        files.keys().filter(|it| it.starts_with(ENTRIES_PREFIX) || it.starts_with(OFFSETS_PREFIX));
+    names.filter_map(|name| parse_segment_file_name(name)).collect()
+}
+
+/// Returns the first position of the segment that the file `name` belongs to, if any.
+pub(crate) fn parse_segment_file_name(name: &str) -> Option<Position> {
+    [ENTRIES_PREFIX].into_iter().chain(DERIVED_PREFIXES).find_map(|prefix| {
+        let position = Position(name.strip_prefix(prefix)?.parse().ok()?);
+        (position.0 > 0 && format_file_name(prefix, position) == name).then_some(position)
+    })
 }
 
 /// The intact entries that a read has found, and how far it has looked.
@@ -220,7 +224,7 @@ impl SegmentSet {
         let name = format_file_name(ENTRIES_PREFIX, first_position);
         match archive_prefix {
             Some(prefix) => self.disk.rename_file(&name, &format!("{prefix}{name}"))?,
-            None => self.disk.remove_file(&name)?,
+            None => remove_file_if_present(&*self.disk, &name)?,
         }
         self.disk.sync_directory()
     }
@@ -275,6 +279,7 @@ impl SegmentSet {
             }
             if missing_position <= scanned_position {
                 let next = runs.next().map_or(collector.next_position, |run| run.first_position);
+                self.find_bounds(missing_position)?;
                 self.record_missing_position(missing_position);
                 return Err(StoreError::Corrupt(missing_position..=next - 1).into());
             }
@@ -371,7 +376,10 @@ impl SegmentSet {
     }
 
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<Position>> {
-        self.damaged_ranges.lock().values().cloned().collect()
+        // A read that pruning has overtaken may have recorded its segment as damaged.
+        let (first_position, ranges) = (self.get_first_position(), &mut self.damaged_ranges.lock());
+        ranges.retain(|_, range| *range.start() >= first_position);
+        ranges.values().cloned().collect()
     }
 
     /// Reads the `stripe` again, updates its damaged range, and returns its missing positions.

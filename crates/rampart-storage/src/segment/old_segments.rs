@@ -1,6 +1,8 @@
 //! The segments before the first stored position, while they are filled and after they are gone (N2).
 
-use super::{MAX_VISITED_BYTES, RunCollector, Segment, SegmentSet};
+use super::{
+    ENTRIES_PREFIX, MAX_VISITED_BYTES, RunCollector, Segment, SegmentSet, format_file_name,
+};
 use crate::DirectoryStore;
 use rampart_core::ledger::sealing::ShardStore;
 use rampart_types::{Digest, Entry, Position};
@@ -16,6 +18,22 @@ impl SegmentSet {
     /// Adds the segment that ends before the first stored position.
     pub fn prepend_segment(&self, first_position: Position) {
         self.first_positions.write().insert(0, first_position);
+    }
+
+    /// Forgets the segments before `first_position`, which must start one.
+    pub fn remove_prefix(&self, first_position: Position) {
+        self.first_positions.write().retain(|position| *position >= first_position);
+    }
+
+    /// Like [`Self::open_segment`], but creates no segment.
+    pub fn open_existing_segment(
+        &self,
+        first_position: Position,
+    ) -> io::Result<Option<Arc<Segment>>> {
+        match self.disk.open_file_read_only(&format_file_name(ENTRIES_PREFIX, first_position)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.and_then(|_| self.open_segment(first_position)).map(Some),
+        }
     }
 
     /// Returns the entries of `positions` in `segment`, which need not be part of the log. Stops before

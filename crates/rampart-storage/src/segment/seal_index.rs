@@ -4,33 +4,50 @@ use parking_lot::RwLock;
 use rampart_core::ledger::sealing::KEPT_SNAPSHOT_COUNT;
 use rampart_types::{Digest, Position, Seal};
 
-/// By segment index.
 #[derive(Default)]
-pub(crate) struct SealIndex(RwLock<Vec<Seal>>);
+pub(crate) struct SealIndex {
+    /// By segment index.
+    seals: RwLock<Vec<Seal>>,
+    /// The segment index of each seal that has replaced an earlier generation.
+    replaced_indexes: RwLock<Vec<usize>>,
+}
 
 impl SealIndex {
     /// Takes `seals` in the order of their quorums, which may repeat earlier ones.
     pub fn record_seals(&self, seals: &[Seal]) {
-        let mut known_seals = self.0.write();
+        let mut known_seals = self.seals.write();
         for seal in seals {
             match known_seals.get_mut(seal.segment_index as usize) {
-                Some(known) if known.generation < seal.generation => *known = *seal,
+                Some(known) if known.generation < seal.generation => {
+                    *known = *seal;
+                    self.replaced_indexes.write().push(seal.segment_index as usize);
+                }
                 Some(_) => {}
                 None => known_seals.push(*seal),
             }
         }
     }
 
+    pub fn count_segments(&self) -> u64 {
+        self.seals.read().len() as u64
+    }
+
+    /// Returns the latest seals of some segments with a new generation, without the first `skipped_count`.
+    pub fn list_replaced_seals(&self, skipped_count: usize) -> Vec<Seal> {
+        let seals = self.seals.read();
+        self.replaced_indexes.read().iter().skip(skipped_count).map(|index| seals[*index]).collect()
+    }
+
     /// Returns the seal with `digest` among those of the segments whose snapshots are kept.
     pub fn find_recent_seal(&self, digest: &Digest) -> Option<Seal> {
-        let seals = self.0.read();
+        let seals = self.seals.read();
         let mut recent_seals = seals.iter().rev().take(KEPT_SNAPSHOT_COUNT as usize);
         recent_seals.find(|seal| seal.compute_digest() == *digest).copied()
     }
 
     /// Returns the seal of the segment with `position`.
     pub fn find_seal(&self, position: Position) -> Option<Seal> {
-        let seals = self.0.read();
+        let seals = self.seals.read();
         let seal = seals.get(seals.partition_point(|seal| seal.last_position < position))?;
         (seal.first_position <= position).then_some(*seal)
     }

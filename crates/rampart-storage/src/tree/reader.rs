@@ -2,7 +2,7 @@
 
 use super::Tree;
 use crate::error::{LogError, LogResult};
-use rampart_core::ledger::StoreError;
+use rampart_core::ledger::{SealedStripe, StoreError};
 use rampart_types::merkle::{self, MerkleFrontier, ProveError};
 use rampart_types::{Digest, Entry, Position};
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
@@ -14,6 +14,8 @@ pub(crate) struct NodeReader<'a> {
     /// The roots of the maximal perfect subtrees, largest first.
     subtree_roots: &'a [Digest],
     missing_prefix: Arc<MerkleFrontier>,
+    /// The pruned stripes whose nodes are known, for a caller that can fetch others (H4).
+    pub old_stripes: Option<Vec<Arc<SealedStripe>>>,
     /// By tier and index.
     verified_tiles: BTreeMap<(u8, u64), Tile>,
 }
@@ -41,7 +43,14 @@ impl Tile {
 impl<'a> NodeReader<'a> {
     pub fn new(tree: &'a Tree, size: Position, subtree_roots: &'a [Digest]) -> Self {
         let missing_prefix = tree.get_missing_prefix();
-        Self { tree, size: size.0, subtree_roots, missing_prefix, verified_tiles: BTreeMap::new() }
+        Self {
+            tree,
+            size: size.0,
+            subtree_roots,
+            missing_prefix,
+            old_stripes: None,
+            verified_tiles: BTreeMap::new(),
+        }
     }
 
     pub fn prove_inclusion(
@@ -106,6 +115,14 @@ impl<'a> NodeReader<'a> {
         }
         if index < missing_count {
             return Err(self.build_pruned_error());
+        }
+        let position = Position(index << level) + 1;
+        if let Some(stripes) = &self.old_stripes
+            && level < self.tree.stripe_level
+            && position < self.tree.segments.get_first_position()
+        {
+            let node = stripes.iter().find_map(|stripe| stripe.get_node(level, index));
+            return Ok(node.ok_or(StoreError::MissingStripe(position))?);
         }
         let tier = (1..).take_while(|tier| self.tree.get_level(*tier) <= level).count() as u8;
         let node_count = 1 << (self.tree.get_level(tier + 1) - level);

@@ -3,9 +3,11 @@
 use super::{Behaviour, LiarPlan, delay_queue::DelayQueue, forgery::inflate_certificate};
 use rampart_core::ledger::{JobKind, LedgerInput, LedgerOutput};
 use rampart_core::protocol::{
-    DataRequest, Envelope, LedgerMessage, Message, Payload, PositionRange,
+    DataRequest, Envelope, FragmentRequest, FragmentSelection, LedgerMessage, Message, Payload,
+    PositionRange,
 };
 use rampart_core::{Machine, Timestamp};
+use rampart_types::fragments::FragmentSet;
 use rampart_types::{Day, Position, ServerIndex};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -28,6 +30,7 @@ pub struct LyingLedger {
     repeat_at: Timestamp,
     reply_count: u64,
     has_completed_job: bool,
+    has_seals: bool,
 }
 
 impl LyingLedger {
@@ -48,6 +51,7 @@ impl LyingLedger {
             repeat_at: if repeats { Timestamp::ZERO } else { Timestamp::MAX },
             reply_count: 0,
             has_completed_job: false,
+            has_seals: false,
         }
     }
 
@@ -105,6 +109,15 @@ impl LyingLedger {
                 LedgerMessage::UnverifiedEntries { runs, .. } => {
                     runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries))
                 }
+                LedgerMessage::Fragments(reply) => {
+                    let mut bytes = Payload(reply.fragments.as_bytes().to_vec().into());
+                    flip_last_bit(&mut bytes);
+                    reply.fragments = FragmentSet::from_parts(
+                        reply.fragments.get_indexes().into(),
+                        bytes.0.into(),
+                    );
+                    reply.first_position = Position(1);
+                }
                 LedgerMessage::Transition(state) => state.certificate.quorum.signature.0[0] ^= 1,
                 LedgerMessage::DayProof { proof: payload, .. }
                 | LedgerMessage::Manifest { manifest: payload, .. }
@@ -123,6 +136,19 @@ impl LyingLedger {
             let requests =
                 [DataRequest::Head, DataRequest::Entries(whole_log), DataRequest::DayProof(Day(0))];
             messages.extend(requests.map(LedgerMessage::Request));
+            let selections = [
+                FragmentSelection::Stored { first_index: 0 },
+                FragmentSelection::Computed { member: ServerIndex(0) },
+            ];
+            let build_request = |selection| FragmentRequest {
+                position: Position(1),
+                generation: Position(0),
+                selection,
+            };
+            let requests = selections.map(build_request).map(DataRequest::Fragments);
+            messages.extend(
+                requests.map(LedgerMessage::Request).into_iter().filter(|_| self.has_seals),
+            );
         }
         if self.plan.has_behaviour(Behaviour::Replay) {
             messages.extend(self.old_share.clone());
@@ -178,7 +204,10 @@ impl Machine for LyingLedger {
                     self.inner.handle_input(inner_now, LedgerInput::JobCompleted(result));
                     self.has_completed_job = true;
                 }
-                other => outputs.push(other),
+                other => {
+                    self.has_seals |= matches!(&other, LedgerOutput::Control(it) if it.get_seals().get_seal_count() > 0);
+                    outputs.push(other)
+                }
             }
         }
         if now >= self.repeat_at {

@@ -34,6 +34,9 @@ pub struct SimulateArguments {
     /// Draws small segments, which the members seal.
     #[arg(long)]
     small_segments: bool,
+    /// Draws small segments, which every server prunes as early as it may.
+    #[arg(long, conflicts_with = "small_segments")]
+    pruning: bool,
     /// Add, remove and replace members and rotate keys during each run
     #[arg(long, conflicts_with_all = ["sustained", "control_events", "switches"])]
     member_changes: bool,
@@ -86,6 +89,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         let mut scenario = draw(seed, arguments.servers);
         if arguments.small_segments {
             scenario = scenario.with_small_segments();
+        }
+        if arguments.pruning {
+            scenario = scenario.with_pruning();
         }
         if arguments.switches {
             scenario = scenario.with_switches();

@@ -86,28 +86,31 @@ impl Simulation {
         let running_servers =
             self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
         let segment_count = self.list_segments().len() as u64;
+        let sealed_size = self.checker.get_control_state().get_seals().get_sealed_size();
         let (mut sealed_count, mut sealed_at) = (self.get_sealed_count(), healed_at);
         let mut unprobed_servers = running_servers;
         let step = self.scenario.consensus_config.round_interval;
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
-            if sealed_count < segment_count.min(self.get_sealed_count()) {
+            // Each seal needs a commit after the previous one, and without any allowance for twins
+            // a round can take 60 intervals. Only then does each seal have its own timeout.
+            if self.scenario.consensus_config.twin_limit_percent == 0
+                && sealed_count < segment_count.min(self.get_sealed_count())
+            {
                 (sealed_count, sealed_at) = (self.get_sealed_count(), self.get_time());
             }
-            let unmet_goal =
+            let mut unmet_goal =
                 match self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal) {
                     None => self.find_corrupt_log(servers)?,
                     unmet_goal => unmet_goal,
                 };
-            // Each seal needs a commit after the previous one, so each has its own timeout.
-            let unmet_seal =
-                || Some((self.find_unsealed_segment(servers, segment_count)?, sealed_at));
-            let Some((unmet_goal, started_at)) =
-                unmet_goal.map(|it| (it, healed_at)).or_else(unmet_seal)
-            else {
-                break servers;
-            };
+            let started_at = if unmet_goal.is_some() { healed_at } else { sealed_at };
+            unmet_goal = unmet_goal.or_else(|| self.find_unsealed_segment(servers, segment_count));
+            if unmet_goal.is_none() {
+                unmet_goal = self.find_unrestored_history(servers, sealed_size)?;
+            }
+            let Some(unmet_goal) = unmet_goal else { break servers };
             if self.get_time()
                 > started_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
             {
@@ -179,7 +182,7 @@ impl Simulation {
             if !changes.iter().all(|it| matches!(reader.read_transition(it), Ok(Some(_)))) {
                 return Ok(Some(format!("server {server} stores the whole chain")));
             }
-            if reader.get_first_position() > Position(1) {
+            if reader.get_first_position() > Position(1) && !self.scenario.has_pruning() {
                 return Ok(Some(format!(
                     "server {server} fetches the segments before its snapshot"
                 )));

@@ -496,6 +496,9 @@ impl Simulation {
                     self.servers[server.as_usize()].home_chain =
                         chain.list_transitions_after(Default::default()).into()
                 }
+                LedgerOutput::Stripe(position, stripe) => {
+                    self.get_process(server).view.stripes.insert(position, stripe);
+                }
                 LedgerOutput::Peers(directory) => {
                     self.get_process(server).view.peers = Some(directory);
                     if self.scenario.member_changes.is_some() {

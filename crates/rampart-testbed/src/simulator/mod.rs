@@ -24,6 +24,7 @@ mod network;
 mod phases;
 mod processor;
 mod progress;
+mod pruning;
 mod read_limits;
 mod resume;
 mod scenario;

@@ -130,17 +130,19 @@ impl Simulation {
         })
     }
 
+    /// Slow servers or double signers can leave no quorum of honest records.
+    pub(super) fn is_quorum(&self, servers: ServerSet) -> bool {
+        servers.len()
+            >= self.checker.get_control_state().get_configuration().get_committee().get_quorum()
+    }
+
     /// Describes the first of `segment_count` segments that is not sealed, or that `servers` cannot decode.
     pub(super) fn find_unsealed_segment(
         &self,
         servers: ServerSet,
         segment_count: u64,
     ) -> Option<String> {
-        // Slow servers or double signers leave no quorum of honest records.
-        if !self.scenario.has_small_segments()
-            || servers.len()
-                < self.checker.get_control_state().get_configuration().get_committee().get_quorum()
-        {
+        if !self.scenario.has_small_segments() || !self.is_quorum(servers) {
             return None;
         }
         let sealed_count = self.get_sealed_count();

@@ -102,6 +102,11 @@ pub struct ProcessView {
     pub record_retry: Option<(Duration, rampart_types::Record)>,
     /// The same for its `seal` record.
     pub seal_retry: Option<(Duration, rampart_types::Record)>,
+    /// The answers to reads of pruned stripes.
+    pub stripes: std::collections::BTreeMap<
+        Position,
+        Option<std::sync::Arc<rampart_core::ledger::SealedStripe>>,
+    >,
     /// The round of the last vertex that the process has created and sent.
     pub proposed_round: Round,
     /// The index of the last certificate that consensus asked the ledger to download.

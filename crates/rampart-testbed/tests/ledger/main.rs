@@ -15,6 +15,7 @@ mod followers;
 mod halting;
 mod live_audit;
 mod network;
+mod pruning;
 mod repair;
 mod replay_keys;
 mod serving;

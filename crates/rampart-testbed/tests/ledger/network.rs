@@ -3,13 +3,13 @@
 use rampart_core::ledger::control::ControlState;
 use rampart_core::ledger::{
     AccountRules, HaltReason, JobKind, Ledger, LedgerConfig, LedgerInput, LedgerOutput,
-    LedgerStatus, ServedBlock,
+    LedgerStatus, SealedStripe, ServedBlock,
 };
 use rampart_core::protocol::{LedgerMessage, LedgerReport, Message};
 use rampart_core::{Context, LinkEvent, Machine, Timestamp};
 use rampart_storage::{AccountFile, LogMaintenance, LogReader, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Checkpoint, DayCertificate, ServerIndex};
+use rampart_types::{Checkpoint, DayCertificate, Position, ServerIndex};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The simulated time after which [`Network::run_until`] fails.
@@ -57,6 +57,7 @@ pub struct Process {
     pub status: LedgerStatus,
     pub control_state: Option<Arc<ControlState>>,
     pub halt_reason: Option<HaltReason>,
+    pub stripes: BTreeMap<Position, Option<Arc<SealedStripe>>>,
 }
 
 pub struct Server {
@@ -135,6 +136,7 @@ impl Network {
             status: LedgerStatus::default(),
             control_state: None,
             halt_reason: None,
+            stripes: BTreeMap::new(),
         });
         self.poll(index);
         for peer in peers {
@@ -305,6 +307,7 @@ impl Network {
                 }
                 process.served_blocks.push(served);
             }
+            LedgerOutput::Stripe(position, stripe) => _ = process.stripes.insert(position, stripe),
             LedgerOutput::Control(state) => process.control_state = Some(state),
             LedgerOutput::Status(status) => process.status = *status,
             LedgerOutput::Report(

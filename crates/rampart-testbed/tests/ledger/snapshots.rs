@@ -15,7 +15,7 @@ pub const JOINER: usize = 3;
 const EVENTS_PER_COMMIT: u64 = 101;
 
 impl TestFederation {
-    fn get_sealed_count(&self) -> u64 {
+    pub fn get_sealed_count(&self) -> u64 {
         self.network
             .get_process(0)
             .control_state
@@ -51,7 +51,8 @@ impl TestFederation {
                     )
                     .ok()
             };
-            let mut events: Vec<_> = (0..3).filter_map(sign_record).collect();
+            let mut events: Vec<_> =
+                (0..self.federation.committee.get_quorum()).filter_map(sign_record).collect();
             events.extend((0..EVENTS_PER_COMMIT).map(|index| match index % 5 {
                 0 => self.create_event(1 + log_size.0 + index, EventKind::Registration),
                 _ => self.create_event(IMPORTED_ACCOUNT, EventKind::Vote),
@@ -409,6 +410,7 @@ fn a_log_opens_read_only_during_the_backfill() {
     let base_position = federation.get_joiner_log().get_first_position();
     federation.network.link_model = Box::new(move |_, _, message| match message {
         LedgerMessage::Request(DataRequest::OldEntries(range)) if range.first.0 < 1000 => None,
+        LedgerMessage::Request(DataRequest::Fragments(_)) => None,
         _ => Some(Duration::from_millis(10)),
     });
     federation.network.run_for(Duration::from_secs(30));

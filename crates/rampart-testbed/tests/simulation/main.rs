@@ -19,6 +19,7 @@ mod log_damage;
 mod lost_disks;
 mod members;
 mod partial_batches;
+mod pruning;
 mod puppet;
 mod queues;
 mod restarts;

@@ -70,6 +70,8 @@ define_cause_codes! {
     TooManyLostDisks = "too_many_lost_disks", Error;
     /// A write or an fsync does not return.
     DiskStalled = "disk_stalled", Error;
+    /// The free space is below the reserve, so the server accepts only control events.
+    DiskFull = "disk_full", Error;
     /// A step of a state machine does not return.
     ThreadStalled = "thread_stalled", Error;
     /// This server's key has signed two vertices of one round, and its peers exclude it.
@@ -130,6 +132,12 @@ define_cause_codes! {
     ExportFailed = "export_failed", Warning;
     /// The server cannot store its shard or a snapshot, and so submits no `seal` record.
     SealingDelayed = "sealing_delayed", Warning;
+    /// The member cannot restore a shard that it lacks.
+    ShardRepairDelayed = "shard_repair_delayed", Warning;
+    /// The member restores shards, after a lost disk, damage or a change of the members.
+    RepairingShards = "repairing_shards", Info;
+    /// The data directory exceeds `max_disk_bytes`, and its oldest segment cannot be pruned yet.
+    PruningDelayed = "pruning_delayed", Warning;
     /// An open proposal lacks this member's vote.
     VoteRequested = "vote_requested", Info;
     /// The day's hash chain takes this server longer than `day_min_duration_ms`.

@@ -18,6 +18,7 @@ mod page_tree;
 mod receipt;
 mod reply;
 mod status;
+mod storage;
 
 pub use bulk::*;
 pub use cause::*;
@@ -35,6 +36,7 @@ pub use page_tree::*;
 pub use receipt::*;
 pub use reply::*;
 pub use status::*;
+pub use storage::*;
 
 /// The media type of concatenated binary events, which selects the bulk form of a submission.
 pub const BULK_EVENTS_MEDIA_TYPE: &str = "application/vnd.rampart.events.v1";

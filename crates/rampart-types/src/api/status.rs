@@ -66,6 +66,7 @@ pub struct Status {
     pub disk: Option<DiskSpace>,
     #[serde(default)]
     pub history: HistoryStatus,
+    pub storage: super::StorageStatus,
     #[serde(default)]
     pub membership: super::MembershipStatus,
     pub limits: Limits,
@@ -130,7 +131,7 @@ pub struct SnapshotDownload {
 pub struct DiskSpace {
     pub free_bytes: u64,
     pub total_bytes: u64,
-    /// The log's estimated growth over the last hour. 0 in the first minute of being `current`.
+    /// The estimated growth of what is not pruned, over the last hour. 0 in the first minute of being `current`.
     pub growth_bytes_per_day: u64,
 }
 

@@ -1,6 +1,7 @@
-//! `rampart storage`: a server's shards, and exports.
+//! `rampart storage`: a server's disk and shards, and exports.
 
 mod import;
+mod status;
 mod verify;
 
 use crate::output::Output;
@@ -9,6 +10,8 @@ use anyhow::Result;
 /// The subcommands of `rampart storage`.
 #[derive(clap::Subcommand)]
 pub enum StorageCommand {
+    /// Print a server's disk use, its days until full, its missing shards and why pruning waits
+    Status(status::StatusArguments),
     /// Restore this member's missing and damaged shards from an export or an archive
     Import(import::ImportArguments),
     /// Check that an export is complete and certified, with only the genesis file
@@ -18,6 +21,9 @@ pub enum StorageCommand {
 /// Runs a subcommand.
 pub fn run_storage(command: StorageCommand, output: Output) -> Result<()> {
     match command {
+        StorageCommand::Status(arguments) => {
+            crate::cli::block_on(status::run_status(&arguments, output))
+        }
         StorageCommand::Import(arguments) => import::run_import(arguments, output),
         StorageCommand::Verify(arguments) => verify::run_verify(arguments, output),
     }

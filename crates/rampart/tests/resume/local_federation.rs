@@ -544,7 +544,10 @@ impl Process {
                     while self.maintenance.run_step().unwrap() {}
                 }
                 LedgerOutput::Control(state) => self.control_state = Some(state),
-                LedgerOutput::Status(_) | LedgerOutput::Chain(_) | LedgerOutput::Peers(_) => {}
+                LedgerOutput::Status(_)
+                | LedgerOutput::Stripe(..)
+                | LedgerOutput::Chain(_)
+                | LedgerOutput::Peers(_) => {}
                 LedgerOutput::Halted(reason) => panic!("server {index} halts: {reason}"),
             }
         }

@@ -63,6 +63,12 @@ impl MissingProofs {
             && self.queue.iter().all(|missing| missing.day != day)
     }
 
+    /// Returns whether the proofs of all ended days are known to be stored.
+    pub fn has_all_proofs(&self, log: &Log, writer: &RecordWriter) -> bool {
+        self.queue.is_empty()
+            && (0..log.get_served_day().0).all(|day| self.is_stored(Day(day), writer))
+    }
+
     /// Accepts a solicited proof if it has the certified digest.
     pub fn handle_proof(
         &mut self,

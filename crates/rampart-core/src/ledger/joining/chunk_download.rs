@@ -18,7 +18,7 @@ const MIN_REQUEST_COUNT: usize = 4;
 const MAX_UNSTORED_COUNT: usize = 64;
 
 /// The result of a job for the snapshot of `log_size`.
-pub(super) struct ChunkStep {
+pub(in crate::ledger) struct ChunkStep {
     pub log_size: Position,
     result: Result<Outcome, BaseError>,
 }

@@ -85,6 +85,13 @@ impl Joiner {
         self.download.as_ref().filter(|it| it.is_joining).map(ChunkDownload::get_progress)
     }
 
+    /// Makes the next poll read the newest sealed snapshot, unless a download is running.
+    pub fn request_check(&mut self) {
+        if self.download.is_none() {
+            self.next_check_at = Some(Timestamp::ZERO);
+        }
+    }
+
     /// Takes a verified state, and returns whether it is recent enough.
     pub fn handle_state(
         &mut self,

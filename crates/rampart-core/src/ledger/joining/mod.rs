@@ -9,7 +9,8 @@ mod table_backfill;
 pub(super) use serving::read_history_reply;
 
 use super::effects::Effects;
-use super::job::Work;
+use super::history::{RETRY_DELAY, StripeFetcher};
+use super::job::{StoreJob, StoreResult, Work};
 use super::log::Log;
 use super::sealing::HistoryStores;
 use super::sync::{CatchUp, Sources};
@@ -19,14 +20,11 @@ use crate::protocol::LedgerMessage;
 use chunk_download::ChunkStep;
 use joiner::Joiner;
 use rampart_types::{
-    CertifiedState, ConfigurationChain, MemberId, Position, ServerIndex, api::SnapshotDownload,
+    CertifiedState, ConfigurationChain, Position, Seal, ServerIndex, api::SnapshotDownload,
 };
 use segment_backfill::{SegmentBackfill, SegmentStep};
-use std::{fmt, sync::Arc, time::Duration};
+use std::sync::Arc;
 use table_backfill::{TableBackfill, TableStep};
-
-/// The wait after a failed read or write of a job.
-const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The progress of a server whose log does not start at position 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,35 +38,10 @@ pub struct JoiningStatus {
 }
 
 /// What a job returns to its component.
-enum Step {
+pub(super) enum Step {
     Chunks(ChunkStep),
     Tables(TableStep),
     Segment(SegmentStep),
-}
-
-type StepFunction = Box<dyn FnOnce(&Context, &HistoryStores) -> Step + Send>;
-
-/// Reads and writes files, for a thread that may block.
-pub(super) struct JoiningJob(HistoryStores, StepFunction);
-
-pub(super) struct JoiningResult(Box<Step>);
-
-impl fmt::Debug for JoiningJob {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("JoiningJob")
-    }
-}
-
-impl fmt::Debug for JoiningResult {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("JoiningResult")
-    }
-}
-
-impl JoiningJob {
-    pub fn run(self, context: &Context) -> JoiningResult {
-        JoiningResult(Box::new(self.1(context, &self.0)))
-    }
 }
 
 fn start_job(
@@ -76,7 +49,7 @@ fn start_job(
     effects: &mut Effects,
     run: impl FnOnce(&Context, &HistoryStores) -> Step + Send + 'static,
 ) {
-    effects.start_job(Work::Joining(JoiningJob(stores.clone(), Box::new(run))));
+    effects.start_job(Work::Joining(StoreJob::new(stores, run)));
 }
 
 pub(super) struct Joining {
@@ -89,17 +62,12 @@ pub(super) struct Joining {
 }
 
 impl Joining {
-    pub fn new(
-        context: &Context,
-        config: &LedgerConfig,
-        log: &Log,
-        member_id: Option<MemberId>,
-    ) -> Self {
+    pub fn new(context: &Context, config: &LedgerConfig, log: &Log) -> Self {
         Self {
             stores: log.store.get_history_stores(),
             joiner: Joiner::new(context.federation.get_parameters(), config),
             tables: TableBackfill::default(),
-            segments: SegmentBackfill::new(config, member_id),
+            segments: SegmentBackfill::new(config),
             error: None,
         }
     }
@@ -122,13 +90,24 @@ impl Joining {
         self.joiner.get_progress().is_none()
     }
 
-    /// Returns whether the log starts at position 1, and its shards follow the active assignment.
-    pub fn has_assigned_history(&self, log: &Log) -> bool {
-        let number = log.control.get_state().map(|it| it.get_configuration().number);
-        self.stores.as_ref().is_none_or(|stores| {
-            stores.log.get_first_position() == Position(1)
-                && number.is_some_and(|it| self.segments.has_checked_shards(it))
-        })
+    /// Returns whether catch-up has a gap that a snapshot might replace.
+    pub fn is_far_behind(&self) -> bool {
+        self.joiner.is_far_behind
+    }
+
+    /// Returns whether a segment before the log is being filled.
+    pub fn is_backfilling(&self) -> bool {
+        self.segments.is_active()
+    }
+
+    /// Fetches the table of `seal`, which a read has found missing or damaged.
+    pub fn request_table(&mut self, seal: Seal) {
+        self.tables.request_table(seal);
+    }
+
+    /// Replaces the damaged chunks of the newest sealed snapshot.
+    pub fn request_snapshot_check(&mut self) {
+        self.joiner.request_check();
     }
 
     /// Requests a snapshot at or after `position`, which is stored but not installed.
@@ -187,7 +166,7 @@ impl Joining {
     /// A failure of the stores halts nothing. The step is repeated.
     pub fn handle_result(
         &mut self,
-        JoiningResult(step): JoiningResult,
+        StoreResult(step): StoreResult<Step>,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
@@ -209,6 +188,7 @@ impl Joining {
         &mut self,
         log: &mut Log,
         catch_up: &mut CatchUp,
+        (fetcher, has_room): (&mut StripeFetcher, bool),
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
@@ -217,7 +197,9 @@ impl Joining {
         // The link belongs to catch-up first.
         if !self.joiner.is_far_behind && log.has_reached_epoch() {
             self.tables.poll(stores, sources, effects);
-            self.segments.poll(stores, log, sources, effects);
+            self.segments.poll((stores, log), (fetcher, has_room), sources, effects);
+        } else {
+            self.segments.close_segment();
         }
     }
 }

@@ -1,25 +1,24 @@
-//! Fetches the segment before the first stored one, computes this member's shard of it, and attaches
-//! it to the log. Entries that are still on this disk are verified instead. Then it adds to the shards of
-//! the stored segments the fragments that the active assignment gives this member.
+//! Fetches the segment before the first stored one, and attaches it to the log. Entries that are still
+//! on this disk are verified instead. Those that no peer sends with their certificates are decoded (H4).
 
 use super::table_backfill::TableBackfill;
 use super::{RETRY_DELAY, Step, start_job};
 use crate::ledger::effects::Effects;
+use crate::ledger::history::{SealedStripe, StripeFetcher};
 use crate::ledger::log::Log;
-use crate::ledger::sealing::{
-    Goal, HistoryStores, ShardWriter, StoredTable, encode_canonical_entry,
-};
+use crate::ledger::sealing::{HistoryStores, StoredTable};
 use crate::ledger::sync::{CertificateCheck, ChunkJob, ReplyError, Sources};
 use crate::ledger::{LedgerConfig, StoreError};
 use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
-use rampart_types::fragments::encode_stripe;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    ConfigurationChain, ConfigurationNumber, Entry, MemberId, Position, Seal, ServerIndex,
-    ServerSet,
+    BodyPolicy, ConfigurationChain, Entry, Position, Seal, ServerIndex, ServerSet,
 };
 use std::{sync::Arc, time::Duration};
+
+/// The request timeouts after which entries that no peer has sent are decoded from fragments.
+const STALL_TIMEOUT_COUNT: u32 = 6;
 
 /// Why a step has not advanced.
 enum StepError {
@@ -40,8 +39,6 @@ enum Stage {
     /// Verifies the stripes that this disk has.
     Reading,
     Downloading,
-    /// Computes the shard from the stripe with this index on.
-    Encoding(ShardWriter, usize),
     Attached,
 }
 
@@ -54,7 +51,7 @@ struct Segment {
     stub_senders: ServerSet,
 }
 
-pub(super) struct SegmentStep {
+pub(in crate::ledger) struct SegmentStep {
     segment: Option<Box<Segment>>,
     result: Result<(), StepError>,
 }
@@ -69,23 +66,6 @@ impl Segment {
             stage: Stage::Reading,
             stub_senders: ServerSet::EMPTY,
         })
-    }
-
-    /// Opens a segment of the log, unless its shard has all assigned fragment indexes.
-    fn open_for_encoding(
-        stores: &HistoryStores,
-        seal: Seal,
-        goal: &Goal,
-    ) -> Result<Option<Self>, StepError> {
-        let (shards, indexes) = (&stores.shards, goal.get_fragment_indexes());
-        let stored_indexes =
-            shards.read_indexes(seal.segment_index, seal.generation)?.unwrap_or_default();
-        if indexes.iter().all(|it| stored_indexes.binary_search(it).is_ok()) {
-            return Ok(None);
-        }
-        let segment = Self::open(stores, seal)?;
-        let shard = shards.extend_shard(seal.segment_index, seal.generation, indexes)?;
-        Ok(Some(Self { stage: Stage::Encoding(shard, 0), ..segment }))
     }
 
     fn get_missing_range(&self) -> PositionRange {
@@ -115,65 +95,54 @@ impl Segment {
         }))
     }
 
-    /// Does the work of one stripe.
-    fn advance(
-        &mut self,
-        context: &Context,
-        stores: &HistoryStores,
-        goal: &Goal,
-    ) -> Result<(), StepError> {
+    /// Verifies the next stripe on this disk, or attaches the complete segment.
+    fn advance(&mut self, context: &Context, stores: &HistoryStores) -> Result<(), StepError> {
         let (count, seal) =
             (context.federation.get_parameters().stripe_entry_count, self.stored.seal);
-        let rows = &self.stored.table.rows;
-        self.stage = match std::mem::replace(&mut self.stage, Stage::Downloading) {
-            Stage::Encoding(shard, index) if index == rows.len() => {
-                shard.commit_shard()?;
-                attach_segment(stores, &seal)?
+        if self.get_missing_range().get_entry_count() > 0 {
+            let index =
+                ((self.get_missing_range().first.0 - seal.first_position.0) / count) as usize;
+            match self.read_stripe(context, stores, index)? {
+                Some(_) => self
+                    .frontier
+                    .push_subtree(count.ilog2(), self.stored.table.rows[index].subtree_root),
+                None => self.stage = Stage::Downloading,
             }
-            Stage::Encoding(mut shard, index) => {
-                let entries = self.read_stripe(context, stores, index)?;
-                let stripe = entries.and_then(|entries| encode_canonical_entries(&entries, goal));
-                let fragments = stripe.map(|stripe| encode_stripe(&stripe, shard.get_indexes()));
-                let Some((_, fragments)) = fragments.filter(|it| it.0 == rows[index].fragment_root)
-                else {
-                    tracing::warn!(
-                        seal.segment_index,
-                        "a segment lacks a body, and gives no shard"
-                    );
-                    self.stage = attach_segment(stores, &seal)?;
-                    return Ok(());
-                };
-                shard.append_stripe(&fragments)?;
-                Stage::Encoding(shard, index + 1)
-            }
-            _ if self.get_missing_range().get_entry_count() == 0 => {
-                if self.frontier != self.stored.table.compute_frontier(count) {
-                    let message = format!(
-                        "the certified entries of segment {} lack its sealed root",
-                        seal.segment_index
-                    );
-                    return Err(StoreError::Io(message).into());
-                }
-                let indexes = goal.get_fragment_indexes();
-                match indexes.is_empty() || stores.shards.has_intact_shard(&self.stored, indexes)? {
-                    true => attach_segment(stores, &seal)?,
-                    false => Stage::Encoding(
-                        stores.shards.extend_shard(seal.segment_index, seal.generation, indexes)?,
-                        0,
-                    ),
-                }
-            }
-            _ => {
-                let index =
-                    ((self.get_missing_range().first.0 - seal.first_position.0) / count) as usize;
-                if self.read_stripe(context, stores, index)?.is_some() {
-                    self.frontier.push_subtree(count.ilog2(), rows[index].subtree_root);
-                    Stage::Reading
-                } else {
-                    Stage::Downloading
-                }
-            }
-        };
+            return Ok(());
+        }
+        if self.frontier != self.stored.table.compute_frontier(count) {
+            let message = format!(
+                "the certified entries of segment {} lack its sealed root",
+                seal.segment_index
+            );
+            return Err(StoreError::Io(message).into());
+        }
+        if seal.first_position < stores.log.get_first_position() {
+            stores.log.attach_segment(&seal)?;
+        }
+        self.stage = Stage::Attached;
+        Ok(())
+    }
+
+    /// Stores the entries of the stripe with the next missing position, without a certificate.
+    fn store_stripe(
+        &mut self,
+        stores: &HistoryStores,
+        policy: &BodyPolicy,
+        stripe: &SealedStripe,
+    ) -> Result<(), StepError> {
+        let mut entries = stripe.entries.clone();
+        entries.retain(|entry| entry.position >= self.get_missing_range().first);
+        let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+        let withheld_positions = admit_entries(policy, &mut entries);
+        let segment_start = self.stored.seal.first_position;
+        stores.log.write_old_entries(
+            segment_start,
+            (&entries, &leaf_hashes),
+            &withheld_positions,
+            None,
+        )?;
+        self.frontier.extend(&leaf_hashes);
         Ok(())
     }
 
@@ -183,7 +152,7 @@ impl Segment {
         &mut self,
         context: &Context,
         stores: &HistoryStores,
-        goal: &Goal,
+        policy: &BodyPolicy,
         (job, min_sender_count): (ChunkJob, usize),
     ) -> Result<(), StepError> {
         let (sender, seal) = (job.sender, self.stored.seal);
@@ -192,10 +161,7 @@ impl Segment {
         let frontier = chunk
             .verify_after(&self.frontier)
             .map_err(|error| StepError::InvalidReply(sender, error))?;
-        let policy = goal.control_state.get_body_policy();
-        policy.drop_bodies(&mut chunk.entries);
-        let withheld_entries = chunk.entries.iter().filter(|entry| policy.is_withheld(entry));
-        let withheld_positions: Vec<_> = withheld_entries.map(|entry| entry.position).collect();
+        let withheld_positions = admit_entries(policy, &mut chunk.entries);
         self.stub_senders.insert(sender);
         if !withheld_positions.is_empty() && self.stub_senders.len() < min_sender_count {
             return Err(StepError::MissingBody(sender));
@@ -214,77 +180,45 @@ impl Segment {
     }
 }
 
-/// Adds a segment to the log, unless the log has it.
-fn attach_segment(stores: &HistoryStores, seal: &Seal) -> Result<Stage, StoreError> {
-    if seal.first_position < stores.log.get_first_position() {
-        stores.log.attach_segment(seal)?;
-    }
-    Ok(Stage::Attached)
-}
-
-fn encode_canonical_entries(entries: &[Entry], goal: &Goal) -> Option<Vec<u8>> {
-    let (policy, mut bytes) = (goal.control_state.get_body_policy(), Vec::new());
-    entries.iter().try_for_each(|it| encode_canonical_entry(it, &policy, &mut bytes)).ok()?;
-    Some(bytes)
-}
-
-/// The check of the stored segments' shards against the assignment of one configuration, oldest first.
-struct ShardCheck {
-    number: ConfigurationNumber,
-    /// The sealed size at the start of the check. Later seals attest to this assignment.
-    required_size: Position,
-    checked_size: Position,
-    /// The seal of the segment that is being checked or encoded.
-    current_seal: Option<Seal>,
+/// Applies E1 to `entries`, and returns the positions of their withheld bodies.
+fn admit_entries(policy: &BodyPolicy, entries: &mut [Entry]) -> Vec<Position> {
+    policy.drop_bodies(entries);
+    entries.iter().filter(|entry| policy.is_withheld(entry)).map(|entry| entry.position).collect()
 }
 
 pub(super) struct SegmentBackfill {
-    shard_check: Option<ShardCheck>,
-    member_id: Option<MemberId>,
     bytes_per_second: u64,
+    stall_timeout: Duration,
     /// `None` while a job has it.
     segment: Option<Box<Segment>>,
     has_job: bool,
     next_step_at: Timestamp,
+    /// The first missing position, and since when it has been requested.
+    awaited_position: Option<(Position, Timestamp)>,
+    /// Whether the peers have lacked a segment. They have then pruned the earlier ones too.
+    is_decoding: bool,
 }
 
 impl SegmentBackfill {
-    pub fn new(config: &LedgerConfig, member_id: Option<MemberId>) -> Self {
-        let bytes_per_second = config.history_bytes_per_second.max(1);
+    pub fn new(config: &LedgerConfig) -> Self {
         Self {
-            shard_check: None,
-            member_id,
-            bytes_per_second,
+            bytes_per_second: config.history_bytes_per_second.max(1),
+            stall_timeout: config.request_timeout * STALL_TIMEOUT_COUNT,
             segment: None,
             has_job: false,
             next_step_at: Timestamp::ZERO,
+            awaited_position: None,
+            is_decoding: false,
         }
     }
 
-    /// Returns whether the shards have been checked against the assignment of configuration `number`.
-    pub fn has_checked_shards(&self, number: ConfigurationNumber) -> bool {
-        self.shard_check
-            .as_ref()
-            .is_some_and(|it| it.number == number && it.checked_size >= it.required_size)
+    pub fn is_active(&self) -> bool {
+        self.has_job || self.segment.is_some()
     }
 
-    /// Returns the seal of the next stored segment whose shard must be checked.
-    fn find_unchecked_seal(&mut self, stores: &HistoryStores, log: &Log) -> Option<Seal> {
-        let state = log.control.get_state()?;
-        let number = state.get_configuration().number;
-        state.get_configuration().find_member(&self.member_id?)?;
-        if self.shard_check.take_if(|it| it.number != number).is_some() {
-            self.segment = None;
-        }
-        let check = self.shard_check.get_or_insert_with(|| ShardCheck {
-            number,
-            required_size: state.get_seals().get_sealed_size(),
-            checked_size: Position(0),
-            current_seal: None,
-        });
-        check.current_seal =
-            stores.log.find_seal(stores.log.get_first_position().max(check.checked_size + 1));
-        check.current_seal
+    /// Stops the work on the open segment. Its files stay until they are pruned.
+    pub fn close_segment(&mut self) {
+        (self.segment, self.awaited_position, self.is_decoding) = (None, None, false);
     }
 
     fn start_step(
@@ -295,19 +229,23 @@ impl SegmentBackfill {
             &mut Option<Box<Segment>>,
             &Context,
             &HistoryStores,
-            &Goal,
+            &BodyPolicy,
         ) -> Result<(), StepError>
         + Send
         + 'static,
     ) {
-        let Some(control_state) = log.control.get_state().cloned() else { return };
-        let (goal, mut segment) =
-            (Goal { control_state, member_id: self.member_id }, self.segment.take());
+        let Some(state) = log.control.get_state().cloned() else { return };
+        let mut segment = self.segment.take();
         self.has_job = true;
         start_job(stores, effects, move |context, stores| {
-            let result = run(&mut segment, context, stores, &goal);
+            let result = run(&mut segment, context, stores, &state.get_body_policy());
             Step::Segment(SegmentStep { segment, result })
         });
+    }
+
+    fn delay_next_step(&mut self, byte_count: usize, now: Timestamp) {
+        self.next_step_at =
+            now + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
     }
 
     pub fn handle_chunk(
@@ -324,9 +262,7 @@ impl SegmentBackfill {
         effects: &mut Effects,
     ) {
         if self.segment.as_ref().is_some_and(|it| it.get_missing_range() == range) {
-            let byte_count = chunk.entries.0.len() as f64;
-            self.next_step_at =
-                effects.now + Duration::from_secs_f64(byte_count / self.bytes_per_second as f64);
+            self.delay_next_step(chunk.entries.0.len(), effects.now);
             let job = ChunkJob {
                 sender,
                 range,
@@ -337,11 +273,11 @@ impl SegmentBackfill {
             };
             let min_sender_count =
                 log.get_committee().get_weak_quorum().min(sources.get_reachable().len());
-            self.start_step((stores, log), effects, move |segment, context, stores, goal| {
+            self.start_step((stores, log), effects, move |segment, context, stores, policy| {
                 segment.as_mut().expect("a segment is open").store_chunk(
                     context,
                     stores,
-                    goal,
+                    policy,
                     (job, min_sender_count),
                 )
             });
@@ -358,13 +294,6 @@ impl SegmentBackfill {
     ) -> Option<String> {
         (self.segment, self.has_job) =
             (segment.filter(|it| !matches!(it.stage, Stage::Attached)), false);
-        if let Some(check) = &mut self.shard_check
-            && let Some(seal) = check.current_seal.take()
-            && result.is_ok()
-            && self.segment.is_none()
-        {
-            check.checked_size = seal.last_position;
-        }
         match result.err()? {
             StepError::InvalidReply(sender, error) => sources.exclude_peer(sender, &error, effects),
             StepError::MissingBody(sender) => sources.record_history_failure(sender),
@@ -382,41 +311,48 @@ impl SegmentBackfill {
 
     pub fn poll(
         &mut self,
-        stores: &HistoryStores,
-        log: &Log,
+        (stores, log): (&HistoryStores, &Log),
+        (fetcher, has_room): (&mut StripeFetcher, bool),
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
-        if self.has_job {
+        let seal = stores.log.find_seal(stores.log.get_first_position() - 1);
+        let Some(seal) =
+            seal.filter(|it| has_room && it.first_position > stores.log.get_missing_table_size())
+        else {
+            self.segment = None;
             return;
-        }
-        let older_seal = stores.log.find_seal(stores.log.get_first_position() - 1);
-        let older_seal = older_seal.filter(|_| stores.log.has_room_for_segment());
-        let seal = match older_seal {
-            Some(seal) => {
-                self.shard_check = None;
-                Some(seal).filter(|it| it.first_position > stores.log.get_missing_table_size())
-            }
-            None => self.find_unchecked_seal(stores, log),
         };
         // A snapshot has been installed, or the segment has a new generation.
-        self.segment.take_if(|it| Some(it.stored.seal) != seal);
-        let Some(seal) = seal.filter(|_| effects.check_deadline(self.next_step_at)) else { return };
-        match &self.segment {
-            Some(it)
-                if matches!(it.stage, Stage::Downloading)
-                    && it.get_missing_range().get_entry_count() > 0 =>
-            {
-                sources.request_data(DataRequest::OldEntries(it.get_missing_range()))
-            }
-            _ => self.start_step((stores, log), effects, move |segment, context, stores, goal| {
+        self.segment.take_if(|it| it.stored.seal != seal);
+        if self.has_job || !effects.check_deadline(self.next_step_at) {
+            return;
+        }
+        let downloaded_segment =
+            self.segment.as_ref().filter(|it| matches!(it.stage, Stage::Downloading));
+        let range = downloaded_segment.map(|it| it.get_missing_range());
+        let Some(range) = range.filter(|it| it.get_entry_count() > 0) else {
+            return self.start_step((stores, log), effects, move |segment, context, stores, _| {
                 match segment {
-                    Some(segment) => segment.advance(context, stores, goal),
-                    None if older_seal.is_none() => Segment::open_for_encoding(stores, seal, goal)
-                        .map(|it| *segment = it.map(Box::new)),
+                    Some(segment) => segment.advance(context, stores),
                     None => Segment::open(stores, seal).map(|it| *segment = Some(Box::new(it))),
                 }
-            }),
+            });
+        };
+        self.awaited_position.take_if(|it| it.0 != range.first);
+        let (_, requested_at) = *self.awaited_position.get_or_insert((range.first, effects.now));
+        let is_stalled = effects.check_deadline(requested_at + self.stall_timeout);
+        if is_stalled || !self.is_decoding {
+            sources.request_data(DataRequest::OldEntries(range));
+        }
+        if (is_stalled || self.is_decoding)
+            && let Some(stripe) = fetcher.request_stripe(range.first)
+        {
+            self.is_decoding = true;
+            self.delay_next_step(stripe.bytes.len(), effects.now);
+            self.start_step((stores, log), effects, move |segment, _, stores, policy| {
+                segment.as_mut().expect("a segment is open").store_stripe(stores, policy, &stripe)
+            });
         }
     }
 }

@@ -13,7 +13,7 @@ use rampart_types::{Digest, Position, Seal};
 const TABLES_PER_STEP: usize = 32;
 
 /// The seals whose tables are missing, or an error.
-pub(super) struct TableStep(Result<Vec<Seal>, StoreError>);
+pub(in crate::ledger) struct TableStep(Result<Vec<Seal>, StoreError>);
 
 #[derive(Default)]
 pub(super) struct TableBackfill {
@@ -40,7 +40,9 @@ fn store_tables(stores: &HistoryStores, tables: &[StoredTable]) -> Result<Vec<Se
 impl TableBackfill {
     /// Fetches the table of `seal`, which a read has found damaged.
     pub fn request_table(&mut self, seal: Seal) {
-        if !self.missing_seals.contains(&seal) {
+        if !self.missing_seals.contains(&seal)
+            && self.received_tables.iter().all(|it| it.seal != seal)
+        {
             self.missing_seals.push(seal);
         }
     }
@@ -67,16 +69,15 @@ impl TableBackfill {
     }
 
     pub fn poll(&mut self, stores: &HistoryStores, sources: &mut Sources, effects: &mut Effects) {
+        // Peers delete the table of a replaced generation.
+        self.missing_seals.retain(|it| stores.log.find_seal(it.first_position) == Some(*it));
         for Seal { segment_index, generation, .. } in self.missing_seals.iter().copied() {
             sources.request_data(DataRequest::StripeTable { segment_index, generation });
         }
         let has_work = !self.received_tables.is_empty()
-            || stores.log.find_seal(stores.log.get_missing_table_size()).is_some();
-        if has_work
-            && !self.has_job
-            && self.missing_seals.is_empty()
-            && effects.check_deadline(self.retry_at)
-        {
+            || (self.missing_seals.is_empty()
+                && stores.log.find_seal(stores.log.get_missing_table_size()).is_some());
+        if has_work && !self.has_job && effects.check_deadline(self.retry_at) {
             let tables = std::mem::take(&mut self.received_tables);
             self.has_job = true;
             start_job(stores, effects, move |_, stores| {

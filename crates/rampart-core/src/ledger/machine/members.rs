@@ -141,7 +141,8 @@ impl Ledger {
             effects.now > heads.download_started_at + self.request_timeout * MAX_DOWNLOAD_TIMEOUTS;
         let connected_peers = self.fork_detector.get_connected_peers();
         if !self.fork_detector.is_fork_proven() {
-            let has_assigned_history = self.joining.has_assigned_history(log);
+            let has_assigned_history = self.history.has_verified_history(log)
+                && self.missing_proofs.has_all_proofs(log, &self.record_writer);
             let situation =
                 Situation { log, chain, connected_peers, is_lagging, has_assigned_history };
             membership.poll(&situation, &self.record_writer, effects);

@@ -2,8 +2,8 @@
 
 use super::Situation;
 
-/// Returns whether this server durably stores everything that the active assignment gives it. It
-/// must have its shards and the whole log, which is durable up to the switch once its DAG runs.
+/// Returns whether this server durably stores everything that the active assignment gives it. Its
+/// log is durable up to the switch once its DAG runs.
 pub(super) fn holds_assignment(situation: &Situation) -> bool {
     situation.has_assigned_history && situation.log.store.get_corrupt_ranges().is_empty()
 }

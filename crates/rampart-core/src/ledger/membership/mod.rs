@@ -44,7 +44,7 @@ pub(super) struct Situation<'a> {
     pub connected_peers: ServerSet,
     /// Whether the log is far behind the peers', so that its pending change may be over.
     pub is_lagging: bool,
-    /// Whether the older segments and this member's shards of them are stored.
+    /// Whether the day proofs are stored, and all else that H7 lists has been read back.
     pub has_assigned_history: bool,
 }
 

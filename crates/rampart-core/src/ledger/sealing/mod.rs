@@ -14,8 +14,8 @@ pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
 pub(super) use worker::Goal;
 pub use worker::KEPT_SNAPSHOT_COUNT;
 
-use super::StoreError;
 use super::snapshot::{BaseError, LogBase, Snapshot, SnapshotManifest, SnapshotStore};
+use super::{DiskUsage, StoreError};
 use bytes::Bytes;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
@@ -29,6 +29,12 @@ pub trait SharedLog: Send + Sync {
     /// Returns the latest recorded seal of the segment with `position`. The recorded seals lag
     /// behind the control state while the encoding does.
     fn find_seal(&self, position: Position) -> Option<Seal>;
+
+    /// Returns the number of segments with a recorded seal.
+    fn count_sealed_segments(&self) -> u64;
+
+    /// Returns the recorded seals that have replaced an earlier generation, without the first `skipped_count`.
+    fn list_replaced_seals(&self, skipped_count: usize) -> Vec<Seal>;
 
     /// Returns the seal with `digest`, if it is one of the newest [`KEPT_SNAPSHOT_COUNT`].
     fn find_recent_seal(&self, digest: &Digest) -> Option<Seal>;
@@ -45,11 +51,15 @@ pub trait SharedLog: Send + Sync {
     /// Adds the stripe roots of a sealed table, if it ends at [`Self::get_missing_table_size`].
     fn prepend_table(&self, table: &StripeTable) -> Result<(), StoreError>;
 
-    /// Returns whether the log should grow by the segment before its first position.
-    fn has_room_for_segment(&self) -> bool;
+    /// Lists all files of the data directory.
+    fn measure_disk(&self) -> Result<DiskUsage, StoreError>;
+
+    /// Durably moves the first position past the segment of `seal`, unless it is there, and deletes all
+    /// segments up to that one. Returns `false`, and changes nothing, while a start would replay it.
+    fn prune_segment(&self, seal: &Seal) -> Result<bool, StoreError>;
 
     /// Returns the unverified entries of `positions` up to the first missing one, from the segment
-    /// that starts at `segment_start` and precedes the log.
+    /// that starts at `segment_start`. It need not be part of the log, or exist.
     fn read_old_entries(
         &self,
         segment_start: Position,

@@ -182,12 +182,14 @@ impl Sealer {
     }
 
     /// Starts the next job, if one is due. A dormant federation seals nothing (M12).
-    pub fn poll(&mut self, log: &Log, effects: &mut Effects) {
+    /// Without room it stores and attests to no shard, but continues the snapshots that pruning needs.
+    pub fn poll(&mut self, log: &Log, has_room_for_shard: bool, effects: &mut Effects) {
         let Some(control_state) = log.control.get_state().filter(|it| !it.is_dormant()) else {
             return;
         };
         let Some(worker) = &self.worker else { return };
-        let goal = Goal { control_state: control_state.clone(), member_id: self.member_id };
+        let member_id = self.member_id.filter(|_| has_room_for_shard);
+        let goal = Goal { control_state: control_state.clone(), member_id };
         if !worker.has_input() && !worker.is_transfer_due(&goal) {
             self.busy_since = None;
         } else if effects.check_deadline(self.retry_at)

@@ -138,6 +138,7 @@ impl SealingWorker {
         let (number, index) =
             (goal.control_state.get_configuration().number, goal.get_sealed_count());
         index < progress.encoder.snapshot.get_segment_index()
+            && !goal.get_fragment_indexes().is_empty()
             && goal.control_state.get_seals().get_sealed_size() + 1
                 >= self.stores.log.get_first_position()
             && self.checked_segment != Some((number, index))
@@ -193,7 +194,11 @@ impl SealingWorker {
         }
         let (index, indexes) =
             (progress.encoder.snapshot.get_segment_index(), goal.get_fragment_indexes());
-        if !std::mem::replace(&mut progress.has_started_segment, true) && !indexes.is_empty() {
+        // Shard repair is the only writer of a sealed segment's shard.
+        if !std::mem::replace(&mut progress.has_started_segment, true)
+            && !indexes.is_empty()
+            && index >= self.stores.log.count_sealed_segments()
+        {
             progress.shard = Some(self.stores.shards.extend_shard(index, Position(0), indexes)?);
         }
         let Progress { encoder, input, .. } = self.progress.insert(progress);
@@ -288,13 +293,11 @@ impl SealingWorker {
         let (number, index) =
             (goal.control_state.get_configuration().number, goal.get_sealed_count());
         self.attested_seal = None;
-        if !goal.get_fragment_indexes().is_empty() {
-            let Some(seal) = self.verify_segment(index, goal.get_fragment_indexes())? else {
-                self.damaged_index = Some(index);
-                return Err(SealingError::Damaged(index));
-            };
-            self.attested_seal = Some((number, seal));
-        }
+        let Some(seal) = self.verify_segment(index, goal.get_fragment_indexes())? else {
+            self.damaged_index = Some(index);
+            return Err(SealingError::Damaged(index));
+        };
+        self.attested_seal = Some((number, seal));
         self.checked_segment = Some((number, index));
         Ok(())
     }

@@ -14,7 +14,7 @@ mod sources;
 pub(super) use bodies::{BodyFetcher, BodyPoll};
 pub(super) use catch_up::CatchUp;
 pub(super) use chunk::{CertificateCheck, ChunkJob, ChunkResult, ReplyError};
-pub(super) use peer_poll::EntryReply;
+pub(super) use peer_poll::{EntryReply, PeerPoll};
 pub(super) use repair::Repair;
 pub(super) use serving::Serving;
 pub use serving::answer_mirror;

@@ -20,7 +20,7 @@ pub(in crate::ledger) struct EntryReply {
     pub runs: Vec<(Position, Payload)>,
 }
 
-pub(super) struct PeerPoll {
+pub(in crate::ledger) struct PeerPoll {
     federation_id: FederationId,
     timeout: Duration,
     pub asked_peers: ServerSet,

@@ -100,6 +100,7 @@ fn read_reply(
             .map(|stores| read_history_reply(&stores, request))
             .transpose()?
             .flatten(),
+        DataRequest::Fragments(_) => None,
         DataRequest::DayProof(day) if day >= head.day => None,
         DataRequest::DayProof(day) => (log.read_day_record(DayRecordKey::Proof(day))?)
             .map(|proof| LedgerMessage::DayProof { day, proof: Payload(proof.into()) }),

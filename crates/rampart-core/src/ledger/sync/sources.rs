@@ -40,6 +40,7 @@ impl RequestClass {
             DataRequest::SealingState
             | DataRequest::Manifest(_)
             | DataRequest::StripeTable { .. }
+            | DataRequest::Fragments(_)
             | DataRequest::OldEntries(_) => Self::History,
             DataRequest::SnapshotChunk(_)
             | DataRequest::Head

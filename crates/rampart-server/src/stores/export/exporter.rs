@@ -8,6 +8,7 @@ use crate::stores::transfer::copy_object;
 use crate::stores::{RetryDelay, StoreUrl, UploadSettings};
 use crate::{Home, ServerHandle};
 use rampart_core::ledger::{DayRecordKey, StoreError, sealing::SharedLog};
+use rampart_storage::LogReader;
 use rampart_types::api::{ConfigurationsReply, EntryPage, MAX_STRIPE_PAGE_BYTES, ServerState};
 use rampart_types::{
     BodyPolicy, ConfigurationNumber, Day, Digest, Entry, ErasureTarget, Position, Seal, encode,
@@ -24,6 +25,7 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(60);
 
 pub(in crate::stores) struct Exporter {
     handle: ServerHandle,
+    runtime: tokio::runtime::Handle,
     home: Home,
     url: StoreUrl,
     owner: StoreOwner,
@@ -59,7 +61,15 @@ impl Exporter {
         url: StoreUrl,
         (owner, upload): (StoreOwner, UploadSettings),
     ) -> Self {
-        Self { handle: handle.clone(), home: home.clone(), url, owner, upload, listing: None }
+        Self {
+            handle: handle.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            home: home.clone(),
+            url,
+            owner,
+            upload,
+            listing: None,
+        }
     }
 
     /// Never returns.
@@ -224,12 +234,19 @@ impl Exporter {
         task: &Task,
         old_export: &mut ExportReader,
     ) -> io::Result<(EntryPage, u64)> {
-        let mut page = match self.read_stored_page(position) {
+        let mut page = match self.read_page(self.handle.get_log_reader(), position) {
             // The removal of a body must not depend on peers.
             Err(StoreError::Pruned(_)) if !task.old_names.is_empty() => {
                 Some(old_export.read_listed_page(position)?)
                     .filter(|page| page.first_position == position)
                     .ok_or_else(|| io::Error::other("its segment was pruned during the export"))?
+            }
+            Err(StoreError::Pruned(_)) => {
+                let stripe = self.runtime.block_on(self.handle.read_stripe(position));
+                let stripe = stripe
+                    .ok_or_else(|| io::Error::other("the peers have not supplied its stripe"))?;
+                let log = self.handle.get_log_reader().with_old_stripes(vec![stripe]);
+                self.read_page(&log, position).map_err(io::Error::other)?
             }
             result => result.map_err(io::Error::other)?,
         };
@@ -252,10 +269,9 @@ impl Exporter {
         }
     }
 
-    fn read_stored_page(&self, position: Position) -> Result<EntryPage, StoreError> {
+    fn read_page(&self, log: &LogReader, position: Position) -> Result<EntryPage, StoreError> {
         let stripe_entry_count = self.handle.get_federation().get_parameters().stripe_entry_count;
         let positions = position..=Position(position.0.next_multiple_of(stripe_entry_count));
-        let log = self.handle.get_log_reader();
         let certificate = log.get_head().map(|head| head.certificate.clone());
         crate::api::read_page(log, certificate, positions, MAX_STRIPE_PAGE_BYTES)
     }

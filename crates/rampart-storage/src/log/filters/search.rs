@@ -71,9 +71,10 @@ impl LogReader {
             entries: Vec::new(),
             byte_count: 0,
         };
+        let has_old_entries = self.search_old_stripe(&mut search)?;
         log.read_tree(&tip, |tree| {
             let mut cost = 0;
-            while !search.remaining.is_empty() {
+            while !has_old_entries && !search.remaining.is_empty() {
                 let leaf_index = search.select_next(&search.remaining);
                 // A descending search returns what it has, and the next one reports the pruned part.
                 if cost > 0 && leaf_index + 1 < log.segments.get_first_position().0 {
@@ -96,6 +97,18 @@ impl LogReader {
             (Order::Descending, false) => search.remaining.end,
         };
         Ok(Matches { entries: search.entries, next: Position(next) })
+    }
+
+    /// Takes the next entries from a pruned stripe, unless the filter needs an index (H4). Returns whether it has.
+    fn search_old_stripe(&self, search: &mut Search) -> Result<bool, StoreError> {
+        if search.remaining.is_empty() || !search.conditions.is_empty() {
+            return Ok(false);
+        }
+        let positions = Position(search.remaining.start + 1)..=Position(search.remaining.end);
+        let anchor = Position(search.select_next(&search.remaining) + 1);
+        let Some(entries) = self.read_old_stripe(anchor, &positions)? else { return Ok(false) };
+        search.add_entries(entries);
+        Ok(true)
     }
 }
 
@@ -154,6 +167,20 @@ impl Search<'_> {
         self.is_page_full() || index.cost >= self.limits.max_cost
     }
 
+    /// Examines the ascending `entries` in the order of the search, until the page is full.
+    fn add_entries(&mut self, entries: Vec<Entry>) {
+        for entry in self.sort_items(entries) {
+            self.advance_past(entry.position.0 - 1..entry.position.0);
+            if self.filter.matches(&entry) {
+                self.byte_count += entry.get_encoded_length();
+                self.entries.push(entry);
+            }
+            if self.is_page_full() {
+                return;
+            }
+        }
+    }
+
     fn search_segment(&mut self, index: &mut SegmentIndex) -> LogResult<()> {
         let leaves = intersect_ranges(&self.remaining, &index.leaves);
         let stripe_range =
@@ -193,16 +220,7 @@ impl Search<'_> {
                 .read_encoded_entries(first..=first + (run.len() as u64 - 1), usize::MAX)?;
             index.cost +=
                 compute_read_cost(bytes.len()) + entry_count as usize + self.limits.run_cost;
-            for entry in self.sort_items(index.log.segments.decode_entries(first, bytes)?) {
-                self.advance_past(entry.position.0 - 1..entry.position.0);
-                if self.filter.matches(&entry) {
-                    self.byte_count += entry.get_encoded_length();
-                    self.entries.push(entry);
-                }
-                if self.is_page_full() {
-                    return Ok(());
-                }
-            }
+            self.add_entries(index.log.segments.decode_entries(first, bytes)?);
             if self.is_at_limit(index) {
                 return Ok(());
             }

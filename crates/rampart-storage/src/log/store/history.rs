@@ -6,7 +6,7 @@ use crate::{DirectoryStore, LogReader};
 use bytes::Bytes;
 use rampart_core::ledger::sealing::{HistoryStores, ShardStore, SharedLog};
 use rampart_core::ledger::snapshot::{BaseError, LogBase, SnapshotManifest};
-use rampart_core::ledger::{ObjectStore, StoreError};
+use rampart_core::ledger::{DiskUsage, ObjectStore, StoreError};
 use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -55,6 +55,14 @@ impl SharedLog for LogReader {
         self.log.segments.seals.find_seal(position)
     }
 
+    fn count_sealed_segments(&self) -> u64 {
+        self.log.segments.seals.count_segments()
+    }
+
+    fn list_replaced_seals(&self, skipped_count: usize) -> Vec<Seal> {
+        self.log.segments.seals.list_replaced_seals(skipped_count)
+    }
+
     fn find_recent_seal(&self, digest: &Digest) -> Option<Seal> {
         self.log.segments.seals.find_recent_seal(digest)
     }
@@ -75,8 +83,12 @@ impl SharedLog for LogReader {
         Ok(self.log.tree.prepend_table(table)?)
     }
 
-    fn has_room_for_segment(&self) -> bool {
-        true
+    fn measure_disk(&self) -> Result<DiskUsage, StoreError> {
+        Ok(self.log.measure_disk()?)
+    }
+
+    fn prune_segment(&self, seal: &Seal) -> Result<bool, StoreError> {
+        self.log.guard_write(|| self.log.prune_segment(seal))
     }
 
     fn read_old_entries(
@@ -84,7 +96,9 @@ impl SharedLog for LogReader {
         segment_start: Position,
         positions: RangeInclusive<Position>,
     ) -> Result<Vec<Entry>, StoreError> {
-        let segment = self.log.segments.open_segment(segment_start)?;
+        let Some(segment) = self.log.segments.open_existing_segment(segment_start)? else {
+            return Ok(Vec::new());
+        };
         Ok(self.log.segments.read_old_entries(&segment, positions, usize::MAX)?)
     }
 

@@ -1,0 +1,194 @@
+//! Reads sealed stripes from peers, repairs this member's shards, and prunes segments (H3 to H5, H7).
+//! See `docs/pruning.md`.
+
+mod fragment_server;
+mod pruner;
+mod shard_check;
+mod shard_rebuild;
+mod shard_repair;
+mod stripe;
+mod stripe_assembly;
+mod stripe_fetcher;
+
+pub use pruner::{DiskUsage, RETAINED_SEGMENT_COUNT};
+pub use stripe::SealedStripe;
+pub(super) use stripe_fetcher::StripeFetcher;
+
+use super::effects::Effects;
+use super::job::{StoreJob, StoreResult, Work};
+use super::joining::Joining;
+use super::log::Log;
+use super::sealing::{Goal, HistoryStores};
+use super::sync::Sources;
+use super::{LedgerConfig, LedgerOutput};
+use crate::link::PeerDirectory;
+use crate::protocol::{FragmentReply, FragmentRequest};
+use crate::{Context, Timestamp};
+use fragment_server::{FragmentServer, ServingStep};
+use pruner::{Pruner, PruningStep};
+use rampart_types::api::StorageStatus;
+use rampart_types::{MemberId, Position, ServerIndex};
+use shard_repair::{RepairStep, ShardRepair};
+use std::{collections::BTreeMap, time::Duration};
+use stripe_fetcher::FetchStep;
+
+/// The wait after a failed read or write of a job.
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The request timeouts after which a reader learns that the peers have not supplied its stripe.
+const READ_TIMEOUT_COUNT: u32 = 20;
+
+/// What a job returns to its component.
+pub(super) enum Step {
+    Fetch(FetchStep),
+    Serving(ServingStep),
+    Repair(RepairStep),
+    Pruning(PruningStep),
+}
+
+fn start_job(
+    stores: &HistoryStores,
+    effects: &mut Effects,
+    run: impl FnOnce(&Context, &HistoryStores) -> Step + Send + 'static,
+) {
+    effects.start_job(Work::History(StoreJob::new(stores, run)));
+}
+
+/// What the components read and use in one poll.
+struct Scope<'a> {
+    stores: &'a HistoryStores,
+    goal: &'a Goal,
+    log: &'a Log,
+    directory: &'a PeerDirectory,
+    sources: &'a mut Sources,
+    effects: &'a mut Effects,
+}
+
+pub(super) struct History {
+    /// `None` for a store that seals nothing.
+    stores: Option<HistoryStores>,
+    member_id: Option<MemberId>,
+    pub fetcher: StripeFetcher,
+    server: FragmentServer,
+    repair: ShardRepair,
+    pruner: Pruner,
+    /// The deadline of each [`super::LedgerInput::ReadStripe`] without a result.
+    reads: BTreeMap<Position, Timestamp>,
+    read_timeout: Duration,
+}
+
+impl History {
+    pub fn new(
+        context: &Context,
+        config: &LedgerConfig,
+        log: &Log,
+        (member_id, seed): (Option<MemberId>, u64),
+    ) -> Self {
+        let stores = log.store.get_history_stores();
+        Self {
+            member_id,
+            fetcher: StripeFetcher::new(context, config, stores.clone()),
+            server: FragmentServer::new(config),
+            repair: ShardRepair::new(config, seed),
+            pruner: Pruner::new(context, config),
+            reads: BTreeMap::new(),
+            read_timeout: config.request_timeout * READ_TIMEOUT_COUNT,
+            stores,
+        }
+    }
+
+    pub fn get_status(&self) -> StorageStatus {
+        StorageStatus {
+            missing_shard_count: self.repair.count_missing_shards(),
+            shard_error: self.repair.error.clone(),
+            ..self.pruner.get_status()
+        }
+    }
+
+    /// Returns whether the backfill may store another segment.
+    pub fn has_room_for_segment(&self) -> bool {
+        self.pruner.has_room_for_segment()
+    }
+
+    /// Returns whether the file system has more free space than its reserve.
+    pub fn has_room_for_shard(&self) -> bool {
+        !self.pruner.is_disk_full()
+    }
+
+    /// Returns whether this member has read back the tables, fragments, snapshot and unsealed
+    /// entries that H7 requires for the active assignment.
+    pub fn has_verified_history(&self, log: &Log) -> bool {
+        let Some(stores) = &self.stores else { return true };
+        self.build_goal(log).is_some_and(|goal| self.repair.has_verified_history(stores, &goal))
+    }
+
+    fn build_goal(&self, log: &Log) -> Option<Goal> {
+        Some(Goal { control_state: log.control.get_state()?.clone(), member_id: self.member_id })
+    }
+
+    pub fn start_read(&mut self, position: Position, now: Timestamp) {
+        self.reads.insert(position, now + self.read_timeout);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        peer: ServerIndex,
+        request: FragmentRequest,
+        effects: &mut Effects,
+    ) {
+        self.server.queue_request(peer, request, effects);
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        sender: ServerIndex,
+        reply: FragmentReply,
+        effects: &mut Effects,
+    ) {
+        self.repair.handle_reply(sender, &reply);
+        self.fetcher.handle_fragments(sender, reply, effects);
+    }
+
+    /// A failure of the stores halts nothing. The step is repeated.
+    pub fn handle_result(
+        &mut self,
+        StoreResult(step): StoreResult<Step>,
+        joining: &mut Joining,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        match *step {
+            Step::Fetch(step) => self.fetcher.handle_step(step, joining, sources, effects),
+            Step::Serving(step) => self.server.handle_step(step, effects),
+            Step::Repair(step) => self.repair.handle_step(step, joining, sources, effects),
+            Step::Pruning(step) => self.pruner.handle_step(step, &mut self.repair, effects.now),
+        }
+    }
+
+    /// It must follow all calls of [`StripeFetcher::request_stripe`] in a poll.
+    pub fn poll(
+        &mut self,
+        (log, directory): (&Log, &PeerDirectory),
+        joining: &Joining,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.reads.retain(|position, deadline| {
+            let stripe = self.fetcher.request_stripe(*position);
+            let is_pending = stripe.is_none() && !effects.check_deadline(*deadline);
+            if !is_pending {
+                effects.outputs.push(LedgerOutput::Stripe(*position, stripe));
+            }
+            is_pending
+        });
+        let (Some(stores), Some(goal)) = (&self.stores, &self.build_goal(log)) else { return };
+        let scope = &mut Scope { stores, goal, log, directory, sources, effects };
+        self.server.poll(scope, &mut self.fetcher);
+        // The link belongs to catch-up first, and a resume may void the seals of an earlier epoch.
+        let may_download = !joining.is_far_behind() && !self.pruner.is_disk_full();
+        if log.has_reached_epoch() {
+            self.repair.poll(scope, &mut self.fetcher, may_download);
+        }
+        self.pruner.poll(scope, joining.is_backfilling());
+        self.fetcher.poll(scope);
+    }
+}

@@ -1,0 +1,126 @@
+//! Compares what this disk stores with what the assignments require (H7). All of this runs in jobs.
+
+use crate::Context;
+use crate::ledger::StoreError;
+use crate::ledger::sealing::{Goal, HistoryStores};
+use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
+use std::{collections::BTreeSet, io};
+
+/// One step ends after this many segments, or after the one that reaches this many entry bytes.
+const MAX_SEGMENTS_PER_STEP: usize = 64;
+const MAX_STEP_BYTES: usize = 4 << 20;
+
+/// The fragment indexes that each shard must and may have. A change starts a new pass.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct ShardTarget {
+    pub required_indexes: Vec<u16>,
+    /// The indexes of all assignments from the latest complete one on, or `None` to keep all.
+    pub retained_indexes: Option<BTreeSet<u16>>,
+    /// The record that this member has yet to submit. Until then a pass reads everything back.
+    pub holding_record: Option<Record>,
+}
+
+impl ShardTarget {
+    /// Unless `is_newest`, the configuration of `goal` may be outdated, and no index is dropped.
+    pub fn new(goal: &Goal, is_newest: bool) -> Self {
+        let state = &goal.control_state;
+        let find_member = |it: &rampart_types::Configuration| it.find_member(&goal.member_id?);
+        let Some(member) = find_member(state.get_configuration()) else { return Self::default() };
+        let retained_indexes = state
+            .iter_retained_configurations()
+            .filter_map(|it| Some(it.assignment.get_fragment_indexes(find_member(it)?)));
+        let key = &state.get_configuration().members[member.as_usize()].identity_key;
+        Self {
+            required_indexes: goal.get_fragment_indexes().to_vec(),
+            retained_indexes: is_newest.then(|| retained_indexes.flatten().copied().collect()),
+            holding_record: state.find_missing_holding_record(key),
+        }
+    }
+
+    /// Returns the ascending indexes of the shard that replaces one with `stored_indexes`. No
+    /// assignment has the last index. It marks an imported shard, which may be the last copy of a segment.
+    pub fn select_indexes(&self, stored_indexes: &[u16]) -> Vec<u16> {
+        let is_imported = stored_indexes.last() == Some(&(FRAGMENT_COUNT as u16 - 1));
+        let retained_indexes = self.retained_indexes.as_ref().filter(|_| !is_imported);
+        let is_kept = |index: &&u16| retained_indexes.is_none_or(|it| it.contains(index));
+        let indexes = stored_indexes.iter().filter(is_kept).chain(&self.required_indexes);
+        BTreeSet::from_iter(indexes.copied()).into_iter().collect()
+    }
+}
+
+/// Why a shard must be written again, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ShardDefect {
+    /// It or its table is absent or corrupt, or it lacks a required index.
+    Missing,
+    /// It has an index that is no longer retained.
+    Oversized,
+}
+
+/// Reads the shard's indexes, or with `reads_all` also its table and all its fragments.
+pub(super) fn check_shard(
+    stores: &HistoryStores,
+    seal: &Seal,
+    target: &ShardTarget,
+    reads_all: bool,
+) -> io::Result<Option<ShardDefect>> {
+    let (shards, required_indexes) = (&stores.shards, &target.required_indexes);
+    let indexes = shards.read_indexes(seal.segment_index, seal.generation)?.unwrap_or_default();
+    let mut is_intact = required_indexes.iter().all(|it| indexes.binary_search(it).is_ok());
+    if is_intact && reads_all {
+        let stored = shards.read_sealed_table(seal)?;
+        is_intact =
+            stored.map_or(Ok(false), |it| shards.has_intact_shard(&it, required_indexes))?;
+    }
+    Ok(match is_intact {
+        true => (target.select_indexes(&indexes) != indexes).then_some(ShardDefect::Oversized),
+        false => Some(ShardDefect::Missing),
+    })
+}
+
+/// Checks the next sealed segments from `position` on.
+pub(super) fn check_next_shards(
+    (context, stores): (&Context, &HistoryStores),
+    mut position: Position,
+    target: &ShardTarget,
+) -> io::Result<Vec<(Seal, Option<ShardDefect>)>> {
+    let (reads_all, mut results) = (target.holding_record.is_some(), Vec::new());
+    let segment_bytes = context.federation.get_parameters().segment_bytes as usize;
+    let max_count = if reads_all { MAX_STEP_BYTES.div_ceil(segment_bytes) } else { usize::MAX };
+    while results.len() < max_count.min(MAX_SEGMENTS_PER_STEP)
+        && let Some(seal) = stores.log.find_seal(position)
+    {
+        results.push((seal, check_shard(stores, &seal, target, reads_all)?));
+        position = seal.last_position + 1;
+    }
+    Ok(results)
+}
+
+/// Reads the next unsealed entries of `first..=last`, and returns the last position up to which they
+/// have every body that E2 requires.
+pub(super) fn check_unsealed_entries(
+    (context, stores): (&Context, &HistoryStores),
+    goal: &Goal,
+    (first, last): (Position, Position),
+) -> Result<Position, StoreError> {
+    let (bytes, _) = stores.log.read_encoded_entries(first..=last, MAX_STEP_BYTES)?;
+    let entries = Entry::decode_all_with_stubs(&context.federation.id, first, bytes)
+        .map_err(|error| StoreError::Io(format!("stored {error}")))?;
+    let policy = goal.control_state.get_body_policy();
+    Ok(first - 1 + entries.iter().take_while(|it| !policy.is_withheld(it)).count() as u64)
+}
+
+/// Returns whether all chunks of the newest sealed snapshot are intact, or nothing is sealed.
+pub(super) fn has_newest_snapshot(stores: &HistoryStores, goal: &Goal) -> io::Result<bool> {
+    let Some(seal) = goal.control_state.get_seals().get_newest_seal() else { return Ok(true) };
+    let manifest = stores.snapshots.read_manifest(seal.segment_index)?;
+    let Some(manifest) = manifest.filter(|it| it.compute_digest() == seal.manifest_digest) else {
+        return Ok(false);
+    };
+    for digest in manifest.iter_chunks() {
+        if stores.snapshots.read_chunk(&digest)?.is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,139 @@
+//! Writes one shard from the old one, the stored entries, and what peers send (H5). All of this runs in jobs.
+
+use super::shard_check::ShardTarget;
+use super::stripe::{SealedStripe, StripeDescriptor, merge_fragments};
+use crate::ledger::log::ignore_read_error;
+use crate::ledger::sealing::{HistoryStores, ShardReader, ShardWriter, StoredTable};
+use rampart_types::fragments::{FragmentSet, VerifiedFragments};
+use rampart_types::{BodyPolicy, Position, ServerIndex, ServerSet};
+use std::{io, sync::Arc};
+
+/// The stripes that are requested together end with the one that reaches either limit.
+const MAX_BATCH_STRIPE_COUNT: usize = 16;
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// Data for the stripe that starts at a position.
+pub(super) enum RebuildInput {
+    Fragments(ServerIndex, FragmentSet),
+    Stripe(Arc<SealedStripe>),
+}
+
+pub(super) struct ShardRebuild {
+    pub stored: StoredTable,
+    writer: ShardWriter,
+    old_shard: Option<ShardReader>,
+    /// The stripes that follow the written ones, with their fragments so far.
+    batch: Vec<(StripeDescriptor, Option<VerifiedFragments>)>,
+    /// The first position after `batch`.
+    next_position: Position,
+    /// The peers whose fragments contradict the table, until the repair takes them.
+    pub invalid_senders: ServerSet,
+}
+
+impl ShardRebuild {
+    pub fn open(
+        stores: &HistoryStores,
+        stored: StoredTable,
+        target: &ShardTarget,
+    ) -> io::Result<Self> {
+        let (old_shard, seal) = (stores.shards.open_shard(&stored)?, stored.seal);
+        let indexes =
+            target.select_indexes(old_shard.as_ref().map_or(&[], ShardReader::get_indexes));
+        Ok(Self {
+            writer: stores.shards.create_shard(seal.segment_index, seal.generation, indexes)?,
+            old_shard,
+            batch: Vec::new(),
+            next_position: seal.first_position,
+            invalid_senders: ServerSet::EMPTY,
+            stored,
+        })
+    }
+
+    pub fn get_indexes(&self) -> &[u16] {
+        self.writer.get_indexes()
+    }
+
+    /// Returns the first position after the current batch.
+    pub fn get_batch_end(&self) -> Position {
+        self.next_position
+    }
+
+    fn has_all_indexes(&self, fragments: Option<&VerifiedFragments>) -> bool {
+        let indexes = fragments.into_iter().flat_map(VerifiedFragments::iter_indexes);
+        indexes.filter(|it| self.get_indexes().binary_search(it).is_ok()).count()
+            == self.get_indexes().len()
+    }
+
+    /// Returns the stripes of the batch that lack fragments.
+    pub fn list_incomplete_stripes(&self) -> Vec<StripeDescriptor> {
+        let stripes = self.batch.iter().filter(|it| !self.has_all_indexes(it.1.as_ref()));
+        stripes.map(|it| it.0).collect()
+    }
+
+    /// Adds `inputs`. If that completes the batch, writes it and reads the next one from this disk.
+    /// Returns `None` once the shard is durable.
+    pub fn advance(
+        mut self: Box<Self>,
+        stores: &HistoryStores,
+        policy: &BodyPolicy,
+        inputs: Vec<(Position, RebuildInput)>,
+    ) -> io::Result<Option<Box<Self>>> {
+        inputs.into_iter().for_each(|(position, input)| self.add_input(position, input));
+        if !self.list_incomplete_stripes().is_empty() {
+            return Ok(Some(self));
+        }
+        for fragments in std::mem::take(&mut self.batch).into_iter().filter_map(|it| it.1) {
+            let set =
+                fragments.select_fragments(|it| self.get_indexes().binary_search(&it).is_ok());
+            self.writer.append_stripe(&set)?;
+        }
+        if self.next_position > self.stored.seal.last_position {
+            return self.writer.commit_shard().map(|()| None);
+        }
+        self.read_batch(stores, policy)?;
+        Ok(Some(self))
+    }
+
+    fn add_input(&mut self, position: Position, input: RebuildInput) {
+        let slot = self.batch.iter_mut().find(|it| it.0.get_first_position() == position);
+        let Some((descriptor, known)) = slot else { return };
+        let fragments = match input {
+            RebuildInput::Stripe(it) => {
+                descriptor.compute_fragments(&it.bytes, self.writer.get_indexes())
+            }
+            RebuildInput::Fragments(sender, set) => {
+                let fragments =
+                    set.verify(descriptor.row.byte_count as usize, &descriptor.row.fragment_root);
+                self.invalid_senders |= ServerSet::from_iter(fragments.is_none().then_some(sender));
+                fragments
+            }
+        };
+        fragments.into_iter().for_each(|it| merge_fragments(known, it));
+    }
+
+    fn read_batch(&mut self, stores: &HistoryStores, policy: &BodyPolicy) -> io::Result<()> {
+        let (mut stripes, mut byte_count) = (Vec::new(), 0);
+        while self.next_position <= self.stored.seal.last_position
+            && stripes.len() < MAX_BATCH_STRIPE_COUNT
+            && byte_count < MAX_BATCH_BYTES
+        {
+            let stripe = StripeDescriptor::new(&self.stored, self.next_position);
+            byte_count += stripe.row.byte_count as usize;
+            self.next_position = stripe.get_last_position() + 1;
+            stripes.push(stripe);
+        }
+        let rows = stripes[0].row_index..stripes[0].row_index + stripes.len();
+        let old_fragments = self.old_shard.as_ref().map(|it| it.read_stripes(rows)).transpose()?;
+        let mut old_fragments = old_fragments.into_iter().flatten();
+        for stripe in stripes {
+            let mut fragments = old_fragments.next().flatten();
+            if !self.has_all_indexes(fragments.as_ref())
+                && let Some(bytes) = ignore_read_error(stripe.read_local_bytes(stores, policy))
+            {
+                fragments = stripe.compute_fragments(&bytes, self.get_indexes()).or(fragments);
+            }
+            self.batch.push((stripe, fragments));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,379 @@
+//! Finds the shards that this member lacks, and rebuilds them one at a time (H5, H7).
+
+mod download;
+
+use super::shard_check::{
+    ShardDefect, ShardTarget, check_next_shards, check_shard, check_unsealed_entries,
+    has_newest_snapshot,
+};
+use super::shard_rebuild::{RebuildInput, ShardRebuild};
+use super::{RETRY_DELAY, Scope, Step, StripeFetcher, start_job};
+use crate::ledger::effects::Effects;
+use crate::ledger::joining::Joining;
+use crate::ledger::sealing::{Goal, HistoryStores};
+use crate::ledger::sync::Sources;
+use crate::ledger::{LedgerConfig, control::ControlState};
+use crate::protocol::FragmentReply;
+use crate::{Context, Timestamp};
+use download::{BatchDownload, DownloadProgress};
+use rampart_types::{ConfigurationNumber, Position, Seal, ServerIndex};
+use std::collections::BTreeSet;
+use std::{io, sync::Arc, time::Duration};
+
+/// The longest duration of a pass that reads all shards back, and the longest time between two of them.
+const SCRUB_DURATION: Duration = Duration::from_secs(14 * 86_400);
+const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+
+enum Outcome {
+    /// The results of the pass from `checked_size` on.
+    Checked(Vec<(Seal, Option<ShardDefect>)>),
+    Scrubbed(Seal, Option<ShardDefect>),
+    CheckedEntries(Position),
+    CheckedSnapshot(bool),
+    MissingTable(Seal),
+    Rebuilding(Box<ShardRebuild>),
+    Rebuilt(Seal),
+}
+
+pub(in crate::ledger) struct RepairStep {
+    target: Arc<ShardTarget>,
+    result: io::Result<Outcome>,
+}
+
+/// The check of all stored history against one target, oldest first.
+#[derive(Default)]
+struct Pass {
+    target: Arc<ShardTarget>,
+    /// The log size at its start. Later entries belong to this assignment.
+    required_size: Position,
+    /// The shards up to this position are intact or in `defects`.
+    checked_size: Position,
+    /// The entries after `checked_size` and up to this position have their bodies.
+    entry_checked_size: Position,
+    has_snapshot: bool,
+    /// When entries or a snapshot that were incomplete are read again.
+    retry_at: Timestamp,
+}
+
+pub(super) struct ShardRepair {
+    pass: Pass,
+    /// What `pass.target` is derived from.
+    target_source: Option<(Arc<ControlState>, bool)>,
+    /// The last configuration in which this process has executed a commit. Only a quorum of its members
+    /// orders one, so no assignment is later, except for a change that is just taking effect.
+    executed_number: Option<ConfigurationNumber>,
+    /// The first positions of the segments with each [`ShardDefect`].
+    defects: [BTreeSet<Position>; 2],
+    /// The rebuilds continue from this position, so that a lost stripe blocks no other segment.
+    next_position: Position,
+    next_round_at: Timestamp,
+    /// The segment for which pruning waits.
+    urgent_position: Option<Position>,
+    replaced_seal_count: usize,
+    /// `None` while a job has it.
+    rebuild: Option<Box<ShardRebuild>>,
+    download: BatchDownload,
+    has_job: bool,
+    retry_at: Timestamp,
+    scrubbed_position: u64,
+    next_scrub_at: Option<Timestamp>,
+    /// Why the last step has failed, until a shard is written or found intact.
+    pub error: Option<String>,
+}
+
+impl ShardRepair {
+    pub fn new(config: &LedgerConfig, seed: u64) -> Self {
+        Self {
+            pass: Pass::default(),
+            target_source: None,
+            executed_number: None,
+            defects: Default::default(),
+            next_position: Position(0),
+            next_round_at: Timestamp::ZERO,
+            urgent_position: None,
+            replaced_seal_count: 0,
+            rebuild: None,
+            download: BatchDownload::new(config),
+            has_job: false,
+            retry_at: Timestamp::ZERO,
+            // A random start covers all shards also if the server restarts often.
+            scrubbed_position: seed,
+            next_scrub_at: None,
+            error: None,
+        }
+    }
+
+    pub fn count_missing_shards(&self) -> u64 {
+        self.defects[ShardDefect::Missing as usize].len() as u64
+    }
+
+    pub fn has_verified_history(&self, stores: &HistoryStores, goal: &Goal) -> bool {
+        let Pass { target, required_size, checked_size, entry_checked_size, has_snapshot, .. } =
+            &self.pass;
+        *has_snapshot
+            && target.holding_record == ShardTarget::new(goal, false).holding_record
+            && self.count_missing_shards() == 0
+            && stores.log.get_missing_table_size() == Position(0)
+            && stores.log.list_replaced_seals(self.replaced_seal_count).is_empty()
+            && *checked_size + 1 >= stores.log.get_first_position()
+            && checked_size.max(entry_checked_size) >= required_size
+    }
+
+    /// Rebuilds the shard of `seal` before all others.
+    pub fn request_shard(&mut self, seal: &Seal) {
+        self.record_defect(seal, Some(ShardDefect::Missing));
+        self.urgent_position = Some(seal.first_position);
+    }
+
+    fn record_defect(&mut self, seal: &Seal, defect: Option<ShardDefect>) {
+        self.defects.iter_mut().for_each(|it| _ = it.remove(&seal.first_position));
+        defect.inspect(|it| _ = self.defects[*it as usize].insert(seal.first_position));
+    }
+
+    pub fn handle_reply(&mut self, sender: ServerIndex, reply: &FragmentReply) {
+        self.download.handle_reply(sender, reply);
+    }
+
+    pub fn handle_step(
+        &mut self,
+        RepairStep { target, result }: RepairStep,
+        joining: &mut Joining,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        self.has_job = false;
+        let outcome = match result {
+            Ok(_) if !Arc::ptr_eq(&target, &self.pass.target) => return,
+            Ok(outcome) => outcome,
+            Err(error) => {
+                self.retry_at = effects.now + RETRY_DELAY;
+                return self.record_error(format!("cannot access the shard store: {error}"));
+            }
+        };
+        let pass = &mut self.pass;
+        match outcome {
+            Outcome::Checked(results) => {
+                for (seal, defect) in results {
+                    // Only a full read can show that a damaged shard has been replaced.
+                    if defect == Some(ShardDefect::Missing) || !self.is_missing(&seal) {
+                        self.record_defect(&seal, defect);
+                    }
+                    self.pass.checked_size = seal.last_position;
+                }
+            }
+            Outcome::Scrubbed(seal, defect) => self.record_defect(&seal, defect),
+            Outcome::CheckedEntries(size)
+                if size > pass.checked_size.max(pass.entry_checked_size) =>
+            {
+                pass.entry_checked_size = size
+            }
+            Outcome::CheckedEntries(_) => {
+                pass.retry_at = effects.now + sources.get_request_timeout()
+            }
+            Outcome::CheckedSnapshot(true) => pass.has_snapshot = true,
+            Outcome::CheckedSnapshot(false) => {
+                pass.retry_at = effects.now + sources.get_request_timeout();
+                joining.request_snapshot_check();
+            }
+            Outcome::MissingTable(seal) => joining.request_table(seal),
+            Outcome::Rebuilding(mut rebuild) => {
+                for sender in std::mem::take(&mut rebuild.invalid_senders).iter() {
+                    sources.exclude_peer(sender, &"fragments do not have the sealed root", effects);
+                }
+                self.rebuild = Some(rebuild);
+            }
+            Outcome::Rebuilt(seal) => {
+                self.record_defect(&seal, None);
+                self.error = None;
+            }
+        }
+        if self.count_missing_shards() == 0 {
+            self.error = None;
+        }
+    }
+
+    fn is_missing(&self, seal: &Seal) -> bool {
+        self.defects[ShardDefect::Missing as usize].contains(&seal.first_position)
+    }
+
+    fn record_error(&mut self, error: String) {
+        if self.error.is_none() {
+            tracing::warn!(%error, "cannot repair a shard");
+        }
+        self.error = Some(error);
+    }
+
+    fn start_step(
+        &mut self,
+        scope: &mut Scope,
+        run: impl FnOnce((&Context, &HistoryStores), &Goal, &ShardTarget) -> io::Result<Outcome>
+        + Send
+        + 'static,
+    ) {
+        let (goal, target) = (scope.goal.clone(), self.pass.target.clone());
+        self.has_job = true;
+        start_job(scope.stores, scope.effects, move |context, stores| {
+            let result = run((context, stores), &goal, &target);
+            Step::Repair(RepairStep { target, result })
+        });
+    }
+
+    /// Starts a new pass if the assignments have changed.
+    fn update_target(&mut self, scope: &Scope) {
+        let state = &scope.goal.control_state;
+        let number = state.get_configuration().number;
+        if scope
+            .log
+            .executed_commits
+            .iter()
+            .any(|it| it.control_state.get_configuration().number == number)
+        {
+            self.executed_number = Some(number);
+        }
+        let is_newest = self.executed_number == Some(number);
+        let is_known = |it: &(_, bool)| Arc::ptr_eq(&it.0, state) && it.1 == is_newest;
+        if self.target_source.as_ref().is_some_and(is_known) {
+            return;
+        }
+        self.target_source = Some((state.clone(), is_newest));
+        let target = ShardTarget::new(scope.goal, is_newest);
+        if target != *self.pass.target {
+            if target.required_indexes != self.pass.target.required_indexes {
+                self.defects = Default::default();
+            }
+            self.defects[ShardDefect::Oversized as usize].clear();
+            let required_size = scope.log.get_head().log_size;
+            self.pass = Pass { target: target.into(), required_size, ..Pass::default() };
+            self.rebuild = None;
+        }
+    }
+
+    pub fn poll(&mut self, scope: &mut Scope, fetcher: &mut StripeFetcher, may_download: bool) {
+        self.update_target(scope);
+        if self.pass.target.required_indexes.is_empty()
+            || self.has_job
+            || !scope.effects.check_deadline(self.retry_at)
+        {
+            return;
+        }
+        let (log, position) = (&scope.stores.log, self.pass.checked_size + 1);
+        self.rebuild
+            .take_if(|it| log.find_seal(it.stored.seal.first_position) != Some(it.stored.seal));
+        if let Some(seal) = log.list_replaced_seals(self.replaced_seal_count).first().copied() {
+            self.replaced_seal_count += 1;
+            self.record_defect(&seal, Some(ShardDefect::Missing));
+            scope.effects.schedule_poll(scope.effects.now);
+        } else if self.rebuild.is_some() && may_download {
+            self.continue_rebuild(scope, fetcher);
+        } else if self.urgent_position.is_none() && log.find_seal(position).is_some() {
+            self.start_step(scope, move |stores, _, target| {
+                check_next_shards(stores, position, target).map(Outcome::Checked)
+            });
+        } else if !(may_download && self.start_rebuild(scope)) && !self.check_handover(scope) {
+            self.urgent_position = None;
+            self.start_scrub(scope);
+        }
+    }
+
+    /// Returns whether a step has started. A shard that has reappeared, as by an import, is not rebuilt.
+    fn start_rebuild(&mut self, scope: &mut Scope) -> bool {
+        let mut position = self.urgent_position.take();
+        if position.is_none() && self.defects.iter().any(|it| !it.is_empty()) {
+            if !scope.effects.check_deadline(self.next_round_at) {
+                return false;
+            }
+            let positions =
+                self.defects.iter().filter_map(|it| it.range(self.next_position..).next());
+            position = positions.min().copied();
+            self.next_position = position.map_or(Position(0), |it| it + 1);
+            if position.is_none() {
+                self.next_round_at = scope.effects.now + scope.sources.get_request_timeout();
+                scope.effects.schedule_poll(self.next_round_at);
+            }
+        }
+        let Some(seal) = position.and_then(|it| scope.stores.log.find_seal(it)) else {
+            return false;
+        };
+        self.download.start_segment(seal, scope);
+        self.start_step(scope, move |(_, stores), goal, target| {
+            let Some(stored) = stores.shards.read_sealed_table(&seal)? else {
+                return Ok(Outcome::MissingTable(seal));
+            };
+            if check_shard(stores, &seal, target, true)?.is_none() {
+                return Ok(Outcome::Rebuilt(seal));
+            }
+            advance_rebuild(
+                ShardRebuild::open(stores, stored, target)?.into(),
+                stores,
+                goal,
+                Vec::new(),
+            )
+        });
+        true
+    }
+
+    fn continue_rebuild(&mut self, scope: &mut Scope, fetcher: &mut StripeFetcher) {
+        let Some(rebuild) = self.rebuild.take() else { return };
+        match self.download.poll(&rebuild, scope, fetcher) {
+            DownloadProgress::Waiting => self.rebuild = Some(rebuild),
+            DownloadProgress::Received(inputs) => self
+                .start_step(scope, move |(_, stores), goal, _| {
+                    advance_rebuild(rebuild, stores, goal, inputs)
+                }),
+            DownloadProgress::Failed(position) => {
+                self.record_error(format!(
+                    "the peers have too few fragments of the stripe at position {position}"
+                ));
+                scope.effects.schedule_poll(scope.effects.now);
+            }
+        }
+    }
+
+    /// Reads what H7 requires besides the shards, and returns whether a step has started.
+    fn check_handover(&mut self, scope: &mut Scope) -> bool {
+        let pass = &self.pass;
+        let positions = (pass.checked_size.max(pass.entry_checked_size) + 1, pass.required_size);
+        if pass.target.holding_record.is_none()
+            || pass.has_snapshot
+            || self.count_missing_shards() > 0
+            || !scope.effects.check_deadline(pass.retry_at)
+        {
+            return false;
+        }
+        self.start_step(scope, move |stores, goal, _| match positions.0 <= positions.1 {
+            true => {
+                let result = check_unsealed_entries(stores, goal, positions);
+                Ok(Outcome::CheckedEntries(result.unwrap_or_default()))
+            }
+            false => has_newest_snapshot(stores.1, goal).map(Outcome::CheckedSnapshot),
+        });
+        true
+    }
+
+    fn start_scrub(&mut self, scope: &mut Scope) {
+        let (now, checked_size) = (scope.effects.now, self.pass.checked_size.0);
+        if checked_size == 0 || now < *self.next_scrub_at.get_or_insert(now + MAX_SCRUB_INTERVAL) {
+            return;
+        }
+        let position = Position(self.scrubbed_position % checked_size + 1);
+        let Some(seal) = scope.stores.log.find_seal(position) else { return };
+        let segment_count = scope.goal.control_state.get_seals().get_sealed_segment_count().max(1);
+        let interval = SCRUB_DURATION.div_f64(segment_count as f64).min(MAX_SCRUB_INTERVAL);
+        (self.scrubbed_position, self.next_scrub_at) = (seal.last_position.0, Some(now + interval));
+        self.start_step(scope, move |(_, stores), _, target| {
+            Ok(Outcome::Scrubbed(seal, check_shard(stores, &seal, target, true)?))
+        });
+    }
+}
+
+fn advance_rebuild(
+    rebuild: Box<ShardRebuild>,
+    stores: &HistoryStores,
+    goal: &Goal,
+    inputs: Vec<(Position, RebuildInput)>,
+) -> io::Result<Outcome> {
+    let (seal, policy) = (rebuild.stored.seal, goal.control_state.get_body_policy());
+    Ok(rebuild
+        .advance(stores, &policy, inputs)?
+        .map_or(Outcome::Rebuilt(seal), Outcome::Rebuilding))
+}

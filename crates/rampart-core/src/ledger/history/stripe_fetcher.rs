@@ -1,0 +1,373 @@
+//! Gets a sealed stripe from this disk, from one peer that stores its entries, or from the fragments
+//! of many (H4).
+
+use super::stripe::SealedStripe;
+use super::stripe_assembly::{Contribution, StripeAssembly};
+use super::{Scope, Step, start_job};
+use crate::ledger::LedgerConfig;
+use crate::ledger::effects::Effects;
+use crate::ledger::joining::Joining;
+use crate::ledger::sealing::HistoryStores;
+use crate::ledger::sync::{EntryReply, PeerPoll, Sources};
+use crate::link::Backoff;
+use crate::protocol::{
+    DataRequest, FragmentReply, FragmentRequest, FragmentSelection, LedgerMessage,
+    MIN_FULL_REPLY_BYTES,
+};
+use crate::{Context, Timestamp};
+use rampart_types::{
+    DECODING_FRAGMENT_COUNT, Entry, FederationId, Position, Seal, ServerIndex, ServerSet,
+};
+use rand::seq::IteratorRandom;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The request timeouts for which a peer is not asked for entries after it has failed to send them.
+const ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT: u32 = 60;
+/// The request timeouts that a mirror waits for an upstream server, which may have to decode the stripe.
+const UPSTREAM_TIMEOUT_COUNT: u32 = 5;
+
+/// The download of a whole stripe from one peer.
+struct EntryDownload {
+    peer: ServerIndex,
+    poll: PeerPoll,
+    entries: Vec<Entry>,
+}
+
+/// Asks the peers in passes. A member's pass starts with at most one download of entries.
+struct Fetch {
+    seal: Seal,
+    /// Whether the current poll has requested the stripe.
+    is_needed: bool,
+    /// `None` while a job has it.
+    assembly: Option<Box<StripeAssembly>>,
+    contributions: Vec<(ServerIndex, Contribution)>,
+    result: Option<Arc<SealedStripe>>,
+    /// When the next pass starts, between two of them.
+    next_pass_at: Option<Timestamp>,
+    backoff: Backoff,
+    asked_peers: ServerSet,
+    has_requested_entries: bool,
+    download: Option<EntryDownload>,
+    /// The open request for fragments of each peer, and its deadline until that has passed. A late reply counts.
+    requests: BTreeMap<ServerIndex, (FragmentRequest, Option<Timestamp>)>,
+    /// Each wave of timeouts doubles the peers that are asked for the missing fragments.
+    redundancy: usize,
+}
+
+pub(in crate::ledger) struct FetchStep {
+    position: Position,
+    assembly: Box<StripeAssembly>,
+}
+
+/// What the fetches have learned about the peers.
+#[derive(Default)]
+struct PeerHints {
+    /// The first stored position that each peer has stated.
+    first_positions: BTreeMap<ServerIndex, Position>,
+    /// When a peer may be asked for entries again.
+    paused_until: BTreeMap<ServerIndex, Timestamp>,
+    /// The peers whose last request has brought nothing in time. They are asked last.
+    failed_peers: ServerSet,
+}
+
+pub(in crate::ledger) struct StripeFetcher {
+    stores: Option<HistoryStores>,
+    federation_id: FederationId,
+    stripe_entry_count: u64,
+    request_timeout: Duration,
+    /// Fragments can reproduce an erased body, so they travel only on peer links.
+    is_mirror: bool,
+    /// By the stripe's first position.
+    fetches: BTreeMap<Position, Fetch>,
+    hints: PeerHints,
+}
+
+impl StripeFetcher {
+    pub(super) fn new(
+        context: &Context,
+        config: &LedgerConfig,
+        stores: Option<HistoryStores>,
+    ) -> Self {
+        Self {
+            stores,
+            federation_id: context.federation.id,
+            stripe_entry_count: context.federation.get_parameters().stripe_entry_count,
+            request_timeout: config.request_timeout,
+            is_mirror: config.upstream_count.is_some(),
+            fetches: BTreeMap::new(),
+            hints: PeerHints::default(),
+        }
+    }
+
+    /// Returns the stripe with `position` under its latest recorded seal, once it has arrived. It is
+    /// fetched for as long as every poll calls this.
+    pub fn request_stripe(&mut self, position: Position) -> Option<Arc<SealedStripe>> {
+        let seal = self.stores.as_ref()?.log.find_seal(position)?;
+        let first_position = position - (position.0 - 1) % self.stripe_entry_count;
+        let fetch = self.fetches.entry(first_position).or_insert_with(|| Fetch::new(seal));
+        if fetch.seal != seal && fetch.assembly.is_some() {
+            *fetch = Fetch::new(seal);
+        }
+        fetch.is_needed = true;
+        fetch.result.clone().filter(|it| it.seal == seal)
+    }
+
+    /// Takes `reply` if a fetch has requested it.
+    pub fn handle_entries(
+        &mut self,
+        reply: &EntryReply,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        let first_position = reply.range.last + 1 - self.stripe_entry_count;
+        let Some(fetch) = self.fetches.get_mut(&first_position) else { return };
+        let Some(mut download) = fetch.download.take_if(|it| it.poll.has_requested(reply)) else {
+            return;
+        };
+        let next_position = match download.poll.accept_reply(reply) {
+            Ok((entries, next_position)) => {
+                download.entries.extend(entries);
+                next_position
+            }
+            Err(error) => return sources.exclude_peer(reply.sender, &error, effects),
+        };
+        let received_end = first_position + download.entries.len() as u64;
+        if received_end > reply.range.last {
+            return fetch
+                .contributions
+                .push((reply.sender, Contribution::Entries(download.entries)));
+        }
+        if next_position == Some(received_end) {
+            let positions = [received_end, reply.range.last].into_iter();
+            download.poll.send_request(reply.sender, positions, effects);
+            return fetch.download = Some(download);
+        }
+        let pause = self.request_timeout * ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT;
+        self.hints.paused_until.insert(reply.sender, effects.now + pause);
+    }
+
+    /// Takes `reply` if a fetch has requested it.
+    pub(super) fn handle_fragments(
+        &mut self,
+        sender: ServerIndex,
+        reply: FragmentReply,
+        effects: &mut Effects,
+    ) {
+        let FragmentReply { request, fragments, has_more, first_position } = reply;
+        let Some(fetch) = self.fetches.get_mut(&request.position) else { return };
+        if fetch.requests.get(&sender).is_none_or(|it| it.0 != request) {
+            return;
+        }
+        fetch.requests.remove(&sender);
+        self.hints.first_positions.insert(sender, first_position);
+        let Some(&last_index) = fragments.get_indexes().last() else {
+            self.hints.failed_peers.insert(sender);
+            return;
+        };
+        self.hints.failed_peers.remove(sender);
+        // A peer cannot prolong the fetch with small or repeated replies.
+        if let FragmentSelection::Stored { first_index } = request.selection
+            && has_more
+            && fetch.result.is_none()
+            && fragments.get_indexes()[0] >= first_index
+            && fragments.as_bytes().len() >= MIN_FULL_REPLY_BYTES
+        {
+            let selection = FragmentSelection::Stored { first_index: last_index.saturating_add(1) };
+            let request = FragmentRequest { selection, ..request };
+            fetch.send_request(sender, request, self.request_timeout, effects);
+        }
+        fetch.contributions.push((sender, Contribution::Fragments(fragments)));
+    }
+
+    pub(super) fn handle_step(
+        &mut self,
+        FetchStep { position, mut assembly }: FetchStep,
+        joining: &mut Joining,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) {
+        let fetch = self.fetches.get_mut(&position).expect("a fetch outlasts its job");
+        for sender in std::mem::take(&mut assembly.invalid_senders).iter() {
+            sources.exclude_peer(sender, &"stripe data does not have the sealed root", effects);
+        }
+        if assembly.descriptor.is_none() {
+            joining.request_table(fetch.seal);
+            fetch.end_pass(self.request_timeout, effects.now);
+        } else if assembly.is_complete() {
+            fetch.result = assembly.stripe.clone();
+        }
+        fetch.assembly = Some(assembly);
+    }
+
+    pub(super) fn poll(&mut self, scope: &mut Scope) {
+        let mut fetches = std::mem::take(&mut self.fetches);
+        fetches.retain(|_, it| std::mem::take(&mut it.is_needed) || it.assembly.is_none());
+        for (position, fetch) in &mut fetches {
+            if fetch.result.is_none() && !fetch.start_due_job(*position, scope) {
+                self.ask_peers(*position, fetch, scope);
+            }
+        }
+        self.fetches = fetches;
+    }
+
+    fn ask_peers(&mut self, position: Position, fetch: &mut Fetch, scope: &mut Scope) {
+        let Some(assembly) = fetch.assembly.as_ref().filter(|_| fetch.next_pass_at.is_none())
+        else {
+            return;
+        };
+        let missing_count = DECODING_FRAGMENT_COUNT.saturating_sub(assembly.count_fragments());
+        let min_sender_count =
+            scope.sources.count_sources(scope.log.get_committee(), |it| it.get_weak_quorum());
+        if self.is_mirror && assembly.stub_senders.len() >= min_sender_count {
+            fetch.result = assembly.stripe.clone();
+            return scope.effects.schedule_poll(scope.effects.now);
+        }
+        if !self.download_entries(position, fetch, scope)
+            && (self.is_mirror || !self.request_fragments(position, fetch, missing_count, scope))
+        {
+            fetch.end_pass(self.request_timeout, scope.effects.now);
+            fetch.next_pass_at.inspect(|time| scope.effects.schedule_poll(*time));
+        }
+    }
+
+    /// Starts or continues a download of the stripe's entries, and returns whether there is one.
+    fn download_entries(
+        &mut self,
+        position: Position,
+        fetch: &mut Fetch,
+        scope: &mut Scope,
+    ) -> bool {
+        let (reachable_peers, now) = (scope.sources.get_reachable(), scope.effects.now);
+        if let Some(download) = &mut fetch.download {
+            let peers = reachable_peers & ServerSet::from_iter([download.peer]);
+            if !download.poll.has_ended(peers, scope.effects) {
+                return true;
+            }
+            let pause = self.request_timeout * ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT;
+            self.hints.paused_until.insert(download.peer, now + pause);
+            fetch.download = None;
+        }
+        let PeerHints { first_positions, paused_until, .. } = &self.hints;
+        let is_paused = |peer: &ServerIndex| paused_until.get(peer).is_some_and(|it| now < *it);
+        let random = &mut scope.sources.random;
+        let (peer, timeout) = if self.is_mirror {
+            let peers = reachable_peers - fetch.asked_peers;
+            let peer = peers.iter().filter(|it| !is_paused(it)).choose(random);
+            let peer = peer.or_else(|| peers.iter().choose(random));
+            fetch.asked_peers |= ServerSet::from_iter(peer);
+            (peer, self.request_timeout * UPSTREAM_TIMEOUT_COUNT)
+        } else if !fetch.has_requested_entries && fetch.asked_peers.is_empty() {
+            let is_source = |peer: &ServerIndex| {
+                first_positions.get(peer).is_some_and(|it| *it <= position) && !is_paused(peer)
+            };
+            (reachable_peers.iter().filter(is_source).choose(random), self.request_timeout)
+        } else {
+            return false;
+        };
+        let Some(peer) = peer else { return false };
+        let mut poll = PeerPoll::new(self.federation_id, fetch.backoff.get_delay(timeout));
+        poll.asked_peers.insert(peer);
+        let positions = [position, position + (self.stripe_entry_count - 1)];
+        poll.send_request(peer, positions.into_iter(), scope.effects);
+        scope.effects.schedule_poll(now + timeout);
+        fetch.download = Some(EntryDownload { peer, poll, entries: Vec::new() });
+        fetch.has_requested_entries = true;
+        true
+    }
+
+    /// Asks enough peers for `missing_count` fragments, and returns whether a reply is still due.
+    fn request_fragments(
+        &mut self,
+        position: Position,
+        fetch: &mut Fetch,
+        missing_count: usize,
+        scope: &mut Scope,
+    ) -> bool {
+        let (reachable_peers, mut has_timeout) = (scope.sources.get_reachable(), false);
+        fetch.requests.retain(|peer, _| reachable_peers.contains(*peer));
+        for (peer, (_, deadline)) in &mut fetch.requests {
+            if deadline.take_if(|it| scope.effects.check_deadline(*it)).is_some() {
+                self.hints.failed_peers.insert(*peer);
+                has_timeout = true;
+            }
+        }
+        if has_timeout {
+            fetch.redundancy = reachable_peers.len().min(2 * fetch.redundancy).max(1);
+        }
+        let count_due = |it: &Fetch| it.requests.values().filter(|it| it.1.is_some()).count();
+        let shard_size = scope.log.get_committee().get_shard_fragment_count();
+        let peer_count = fetch.redundancy * missing_count.div_ceil(shard_size);
+        let selection = FragmentSelection::Stored { first_index: 0 };
+        let request = FragmentRequest { position, generation: fetch.seal.generation, selection };
+        let members = scope.directory.get_members().collect_peers();
+        for peers in [members - self.hints.failed_peers, reachable_peers] {
+            let (peers, count) =
+                (peers & reachable_peers, peer_count.saturating_sub(count_due(fetch)));
+            for peer in (peers - fetch.asked_peers).iter().sample(&mut scope.sources.random, count)
+            {
+                fetch.asked_peers.insert(peer);
+                fetch.send_request(peer, request, self.request_timeout, scope.effects);
+            }
+        }
+        count_due(fetch) > 0
+    }
+}
+
+impl Fetch {
+    fn new(seal: Seal) -> Self {
+        Self {
+            seal,
+            is_needed: true,
+            assembly: Some(Box::default()),
+            contributions: Vec::new(),
+            result: None,
+            next_pass_at: Some(Timestamp::ZERO),
+            backoff: Backoff::default(),
+            asked_peers: ServerSet::EMPTY,
+            has_requested_entries: false,
+            download: None,
+            requests: BTreeMap::new(),
+            redundancy: 1,
+        }
+    }
+
+    fn end_pass(&mut self, request_timeout: Duration, now: Timestamp) {
+        self.next_pass_at = Some(now + self.backoff.take_delay(request_timeout / 4));
+        (self.asked_peers, self.has_requested_entries) = (ServerSet::EMPTY, false);
+    }
+
+    fn send_request(
+        &mut self,
+        peer: ServerIndex,
+        request: FragmentRequest,
+        timeout: Duration,
+        effects: &mut Effects,
+    ) {
+        let deadline = effects.now + self.backoff.get_delay(timeout);
+        self.requests.insert(peer, (request, Some(deadline)));
+        effects.send(peer, LedgerMessage::Request(DataRequest::Fragments(request)));
+        effects.schedule_poll(deadline);
+    }
+
+    /// Starts a job for the contributions, or for this disk's data at the start of a pass. Returns whether it has.
+    fn start_due_job(&mut self, position: Position, scope: &mut Scope) -> bool {
+        if self.assembly.is_none() {
+            return false;
+        }
+        let is_new_pass =
+            self.next_pass_at.take_if(|it| scope.effects.check_deadline(*it)).is_some();
+        let has_work = is_new_pass || !self.contributions.is_empty();
+        let Some(mut assembly) = self.assembly.take_if(|_| has_work) else { return false };
+        let (seal, contributions) = (self.seal, std::mem::take(&mut self.contributions));
+        let state = scope.goal.control_state.clone();
+        start_job(scope.stores, scope.effects, move |context, stores| {
+            let policy = state.get_body_policy();
+            if is_new_pass {
+                assembly.read_local_data((context, stores), &policy, (seal, position));
+            }
+            assembly.add_contributions(context, &policy, contributions);
+            Step::Fetch(FetchStep { position, assembly })
+        });
+        true
+    }
+}

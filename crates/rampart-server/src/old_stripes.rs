@@ -1,0 +1,195 @@
+//! Gets pruned stripes from the ledger for readers, which share `history_bytes_per_second` equally (H4).
+
+use crate::ServerHandle;
+use parking_lot::Mutex;
+use rampart_core::ledger::{LedgerInput, SealedStripe};
+use rampart_types::Position;
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{self, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// The limit on the stripes that the ledger fetches for readers at once.
+const MAX_FETCH_COUNT: usize = 4;
+/// The encoded size of the cached stripes, besides the newest. Decoded, they take about three times that.
+const MAX_CACHED_BYTES: usize = 16 << 20;
+/// The least that a stripe is charged, also one that the peers have not supplied.
+const MIN_CHARGE_BYTES: usize = 4 << 10;
+/// After an idle time, the budget of this time may be spent at once.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+/// The limit on a reader's wait for its turn and its stripe.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// The requester of [`ServerHandle::read_stripe`], which is no connection.
+const LOCAL_REQUESTER: u64 = u64::MAX;
+
+/// `None` until the ledger has answered.
+type FetchResult = Option<Option<Arc<SealedStripe>>>;
+
+struct State {
+    /// The most recently used one is last.
+    cache: VecDeque<Arc<SealedStripe>>,
+    /// By the stripe's first position. A fetch keeps its permit after its readers have gone.
+    fetches: BTreeMap<Position, (watch::Sender<FetchResult>, OwnedSemaphorePermit)>,
+    /// The earliest start of the next fetch of each requester that is waiting or in debt.
+    requesters: BTreeMap<u64, Arc<sync::Mutex<Instant>>>,
+    /// The earliest start of any fetch.
+    next_fetch_at: Instant,
+}
+
+pub(crate) struct OldStripes {
+    state: Mutex<State>,
+    /// Its queue is in order of arrival, and has each requester at most once.
+    permits: Arc<Semaphore>,
+    bytes_per_second: u64,
+}
+
+impl OldStripes {
+    pub fn new(bytes_per_second: u64) -> Self {
+        let (cache, fetches, requesters) = Default::default();
+        let state = State { cache, fetches, requesters, next_fetch_at: Instant::now() };
+        Self {
+            state: state.into(),
+            permits: Semaphore::new(MAX_FETCH_COUNT).into(),
+            bytes_per_second,
+        }
+    }
+
+    fn compute_charge(&self, stripe: Option<&SealedStripe>) -> Duration {
+        let byte_count = stripe.map_or(0, |it| it.bytes.len()).max(MIN_CHARGE_BYTES);
+        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64)
+    }
+
+    /// Takes the ledger's answer for the stripe that starts at `position`.
+    pub fn complete_fetch(&self, position: Position, stripe: Option<Arc<SealedStripe>>) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        state.next_fetch_at =
+            state.next_fetch_at.max(now.checked_sub(BURST_DURATION).unwrap_or(now))
+                + self.compute_charge(stripe.as_deref());
+        let mut byte_count: usize = state.cache.iter().map(|it| it.bytes.len()).sum();
+        while let Some(evicted) = state.cache.pop_front_if(|_| byte_count > MAX_CACHED_BYTES) {
+            byte_count -= evicted.bytes.len();
+        }
+        state.cache.extend(stripe.clone());
+        if let Some((sender, _)) = state.fetches.remove(&position) {
+            sender.send_replace(Some(stripe));
+        }
+    }
+
+    /// Returns a stripe that is cached or being fetched, unless `is_usable` rejects the cached one.
+    fn find_stripe(
+        &self,
+        position: Position,
+        is_usable: impl Fn(&SealedStripe) -> bool,
+    ) -> Option<watch::Receiver<FetchResult>> {
+        let state = &mut *self.state.lock();
+        let index = state.cache.iter().rposition(|it| *it.get_positions().start() == position);
+        match index.and_then(|index| state.cache.remove(index)).filter(|it| is_usable(it)) {
+            Some(stripe) => {
+                state.cache.push_back(stripe.clone());
+                Some(watch::channel(Some(Some(stripe))).1)
+            }
+            None => state.fetches.get(&position).map(|it| it.0.subscribe()),
+        }
+    }
+
+    /// Returns the stripe that starts at `position`, and calls `start_fetch` at the turn of `requester` if it has to.
+    async fn read_stripe(
+        &self,
+        (requester, position): (u64, Position),
+        is_usable: impl Fn(&SealedStripe) -> bool,
+        start_fetch: impl FnOnce(),
+    ) -> Option<Arc<SealedStripe>> {
+        if let Some(receiver) = self.find_stripe(position, &is_usable) {
+            return receive_stripe(receiver).await;
+        }
+        let turn = self.register_requester(requester);
+        let mut next_turn_at = turn.lock().await;
+        wait_until(*next_turn_at).await;
+        let permit = self.permits.clone().acquire_owned().await.ok()?;
+        let next_fetch_at = self.state.lock().next_fetch_at;
+        wait_until(next_fetch_at).await;
+        if let Some(receiver) = self.find_stripe(position, &is_usable) {
+            drop(permit);
+            return receive_stripe(receiver).await;
+        }
+        let started_at = Instant::now();
+        let receiver = {
+            let fetches = &mut self.state.lock().fetches;
+            fetches.entry(position).or_insert((watch::Sender::new(None), permit)).0.subscribe()
+        };
+        start_fetch();
+        let stripe = receive_stripe(receiver).await;
+        // The others get as many bytes before this requester's next turn.
+        let is_waiting = |it: &&Arc<_>| Arc::strong_count(it) > 1;
+        let other_count = self.state.lock().requesters.values().filter(is_waiting).count() - 1;
+        *next_turn_at = started_at + self.compute_charge(stripe.as_deref()) * other_count as u32;
+        stripe
+    }
+
+    fn register_requester(&self, requester: u64) -> Arc<sync::Mutex<Instant>> {
+        let (requesters, now) = (&mut self.state.lock().requesters, Instant::now());
+        requesters
+            .retain(|_, it| Arc::strong_count(it) > 1 || it.try_lock().is_ok_and(|it| *it > now));
+        requesters.entry(requester).or_insert_with(|| Arc::new(now.into())).clone()
+    }
+}
+
+/// Unlike a timer, it does not wait for the next millisecond if `time` has passed.
+async fn wait_until(time: Instant) {
+    if Instant::now() < time {
+        sleep_until(time).await;
+    }
+}
+
+async fn receive_stripe(mut receiver: watch::Receiver<FetchResult>) -> Option<Arc<SealedStripe>> {
+    receiver.wait_for(Option::is_some).await.ok()?.clone()?
+}
+
+impl ServerHandle {
+    /// Returns the sealed stripe with `position`, or `None` if the peers have not supplied it in time.
+    /// It may have bodies that must not be served: read it through [`rampart_storage::LogReader::with_old_stripes`].
+    pub async fn read_stripe(&self, position: Position) -> Option<Arc<SealedStripe>> {
+        self.read_stripe_for(LOCAL_REQUESTER, position).await
+    }
+
+    /// Like [`Self::read_stripe`], at the expense of `requester`.
+    pub(crate) async fn read_stripe_for(
+        &self,
+        requester: u64,
+        position: Position,
+    ) -> Option<Arc<SealedStripe>> {
+        let entry_count = self.get_federation().get_parameters().stripe_entry_count;
+        let (position, inbox) = (position - (position.0 - 1) % entry_count, &self.0.inboxes.ledger);
+        if inbox.is_closed() {
+            return None;
+        }
+        let is_usable = |stripe: &SealedStripe| self.get_log_reader().is_latest_stripe(stripe);
+        let start_fetch = || inbox.push(LedgerInput::ReadStripe(position).into());
+        let read = self.0.old_stripes.read_stripe((requester, position), is_usable, start_fetch);
+        timeout(READ_TIMEOUT, read).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_requester_with_many_reads_delays_another_by_few_turns_and_the_rate_holds() {
+        let (stripes, started_at) = (OldStripes::new(MIN_CHARGE_BYTES as u64), Instant::now());
+        let read = async |requester, index| {
+            let start_fetch = || stripes.complete_fetch(Position(index), None);
+            stripes.read_stripe((requester, Position(index)), |_| true, start_fetch).await;
+            started_at.elapsed().as_secs()
+        };
+        let read_later = async {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            join_all((100..110).map(|index| read(1, index))).await
+        };
+        let (flood, others) =
+            tokio::join!(join_all((0..100).map(|index| read(0, index))), read_later);
+        assert!(others[0] <= 12 && others[9] <= 32, "{others:?}");
+        assert!((107..=112).contains(&flood[99]), "{flood:?}");
+    }
+}

@@ -1,0 +1,258 @@
+//! Servers that prune, under load and faults (H3 to H8).
+
+use crate::sealing::{create_sealing_scenario, wait_for_seals};
+use crate::support::*;
+use rampart_storage::Disk;
+use rampart_testbed::byzantine::Behaviour;
+use rampart_testbed::simulator::{CrashKind, MemberChanges, Scenario, Simulation, run_scenario};
+use rampart_types::api::{DiskLimit, PruningWait};
+use rampart_types::{Committee, Position, ServerIndex, ServerSet};
+use rayon::prelude::*;
+
+fn create_pruning_scenario(server_count: usize) -> Scenario {
+    let mut scenario = create_sealing_scenario(server_count);
+    scenario.ledger_config.disk_limit = Some(DiskLimit::Bytes(1));
+    scenario.parameters.replay_window = 60;
+    scenario
+}
+
+/// Returns a scenario in which four of `server_count` servers are the founders.
+fn create_changing_scenario(server_count: usize) -> Scenario {
+    let mut scenario = create_pruning_scenario(server_count);
+    scenario.member_changes = Some(MemberChanges::new(4));
+    (scenario.parameters.min_member_count, scenario.parameters.day_min_duration_ms) =
+        (Some(4), 20_000);
+    scenario
+}
+
+/// Waits until all `servers` have pruned `segment_count` segments.
+fn wait_for_pruning(
+    simulation: &mut Simulation,
+    servers: ServerSet,
+    segment_count: usize,
+) -> TestResult {
+    wait_for_seals(simulation, segment_count as u64)?;
+    let size = Position(simulation.list_segments()[segment_count - 1].end as u64);
+    Ok(simulation.run_until("the segments are pruned", |it| {
+        servers.iter().all(|server| {
+            it.get_log_reader(server).is_some_and(|log| log.get_first_position() > size)
+        })
+    })?)
+}
+
+fn wait_for_configuration(
+    simulation: &mut Simulation,
+    number: u32,
+    is_complete: bool,
+) -> TestResult {
+    Ok(simulation.run_until("the configuration is active", |it| {
+        let state = it.get_checker().get_control_state();
+        state.get_configuration().number.0 == number
+            && (state.is_assignment_complete() || !is_complete)
+    })?)
+}
+
+/// Reads every stripe of the sealed segments from `server`.
+fn read_sealed_history(simulation: &mut Simulation, server: u16) -> TestResult {
+    let sealed_size = simulation.get_checker().get_control_state().get_seals().get_sealed_size();
+    let mut positions = Vec::from_iter((1..=sealed_size.0).step_by(8).map(Position));
+    for _ in 0..400 {
+        for position in std::mem::take(&mut positions) {
+            if positions.len() >= 16 || !simulation.read_position(ServerIndex(server), position)? {
+                positions.push(position);
+            }
+        }
+        if positions.is_empty() {
+            return Ok(());
+        }
+        run_rounds(simulation, 1)?;
+    }
+    panic!("server {server} does not serve position {}", positions[0]);
+}
+
+fn is_holder(simulation: &Simulation, server: u16) -> bool {
+    let state = simulation.get_checker().get_control_state();
+    let index = simulation.get_members().iter().position(|it| it.0 == server).unwrap();
+    state
+        .find_missing_holding_record(&state.get_configuration().members[index].identity_key)
+        .is_none()
+}
+
+#[test]
+fn seeds_with_pruning_keep_every_promise() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4)).with_pruning();
+        let scenario = match seed % 6 {
+            2 => scenario.with_switches(),
+            5 => scenario.with_member_changes(),
+            _ => scenario,
+        };
+        if let Err(violation) = run_scenario(scenario) {
+            panic!("seed {seed}: {violation}");
+        }
+    });
+}
+
+#[test]
+fn power_loss_at_each_step_of_pruning_leaves_every_entry_readable() -> TestResult {
+    let mut simulation = Simulation::new(create_pruning_scenario(4))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 1)?;
+    let server = ServerIndex(2);
+    for operation_count in 0..40 {
+        // Pruning starts with this file.
+        simulation.arm_crash(server, CrashKind::PowerLoss, u64::MAX);
+        simulation.get_disk(server).fail_after_creation("log-base", operation_count);
+        simulation.run_until("server 2 crashes", |it| it.get_view(server).is_none())?;
+        simulation.start_server(server)?;
+    }
+    simulation.stop_server(ServerIndex(3));
+    simulation.converge()?;
+    simulation.stop_server(ServerIndex(1));
+    read_sealed_history(&mut simulation, 2)
+}
+
+#[test]
+fn history_survives_the_loss_of_f_servers_beside_f_liars_and_a_power_loss_of_all() -> TestResult {
+    let mut scenario = create_pruning_scenario(7);
+    scenario.liars.extend([5, 6].map(|it| (ServerIndex(it), vec![Behaviour::FalseHistory])));
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_pruning(&mut simulation, build_set(0..7), 4)?;
+    simulation.converge()?;
+    (0..7).for_each(|server| simulation.crash_server(ServerIndex(server), CrashKind::PowerLoss));
+    (2..7).try_for_each(|server| simulation.start_server(ServerIndex(server)))?;
+    read_sealed_history(&mut simulation, 2)
+}
+
+#[test]
+fn full_disks_without_seals_delete_nothing_and_changes_still_pass() -> TestResult {
+    let mut simulation = Simulation::new(create_pruning_scenario(4))?;
+    simulation.stop_server(ServerIndex(3));
+    let disk = simulation.get_disk(ServerIndex(2));
+    // This leaves a little less than the reserve of a sixteenth.
+    disk.create_file("other-data").unwrap().set_length(240 << 20).unwrap();
+    disk.set_capacity(Some(256 << 20));
+    simulation.run_until("the disk is full", |it| get_view(it, 2).ledger.storage.is_full)?;
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    simulation.run_until("22 segments are complete", |it| it.list_segments().len() >= 22)?;
+    assert_eq!(simulation.get_sealed_count(), 0);
+    assert_eq!(simulation.get_checker().get_control_state().get_configuration().number.0, 1);
+    for server in 0..3 {
+        assert_eq!(
+            get_view(&simulation, server).ledger.storage.pruning_wait,
+            Some(PruningWait::Unsealed)
+        );
+        assert_eq!(
+            simulation.get_log_reader(ServerIndex(server)).unwrap().get_first_position(),
+            Position(1)
+        );
+    }
+    disk.set_capacity(None);
+    wait_for_pruning(&mut simulation, build_set(0..3), 3)?;
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn a_server_without_room_for_shards_still_prunes_and_later_restores_them() -> TestResult {
+    let mut simulation = Simulation::new(create_pruning_scenario(4))?;
+    let disk = simulation.get_disk(ServerIndex(2));
+    disk.create_file("other-data").unwrap().set_length(240 << 20).unwrap();
+    disk.set_capacity(Some(256 << 20));
+    wait_for_pruning(&mut simulation, build_set(0..4), 3)?;
+    assert!(get_view(&simulation, 2).ledger.storage.missing_shard_count >= 16);
+    disk.set_capacity(None);
+    simulation.converge()?;
+    assert!((0..19).all(|index| simulation.decode_segment(build_set([0, 2]), index)));
+    Ok(())
+}
+
+#[test]
+fn all_members_are_replaced_in_turn_and_pruned_history_stays() -> TestResult {
+    let mut simulation = Simulation::new(create_changing_scenario(8))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 3)?;
+    for first in 1..=4 {
+        simulation.change_members(build_set(first..first + 4));
+        wait_for_configuration(&mut simulation, first.into(), true)?;
+        simulation.stop_server(ServerIndex(first - 1));
+    }
+    simulation.converge()?;
+    (4..6).for_each(|server| simulation.stop_server(ServerIndex(server)));
+    read_sealed_history(&mut simulation, 7)
+}
+
+#[test]
+fn indexes_are_kept_until_the_assignment_is_complete_and_dropped_afterwards() -> TestResult {
+    let mut simulation = Simulation::new(create_changing_scenario(7))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+    let count_indexes = |it: &Simulation, server| {
+        it.get_shard_store(ServerIndex(server))
+            .read_indexes(0, Position(0))
+            .unwrap()
+            .unwrap_or_default()
+            .len()
+    };
+    (4..7).for_each(|server| {
+        simulation.get_disk(ServerIndex(server)).refuse_new_files(Some("shard-0-"))
+    });
+    simulation.change_members(build_set(0..7));
+    wait_for_configuration(&mut simulation, 1, false)?;
+    simulation.run_until("the founders hold their shards", |it| {
+        (0..4).all(|server| is_holder(it, server))
+    })?;
+    // A change of parameters does not wait for the assignment, which lacks `f + 1` holders.
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    wait_for_configuration(&mut simulation, 2, false)?;
+    run_rounds(&mut simulation, 200)?;
+    assert!((4..7).all(|server| !is_holder(&simulation, server)));
+    assert_eq!((0..4).map(|server| count_indexes(&simulation, server)).min(), Some(171));
+    (4..7).for_each(|server| simulation.get_disk(ServerIndex(server)).refuse_new_files(None));
+    simulation.run_until("all shards have 114 indexes", |it| {
+        (0..7).all(|server| count_indexes(it, server) == 114)
+    })?;
+    assert!(simulation.get_checker().get_control_state().is_assignment_complete());
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn a_member_states_holding_only_after_it_has_replaced_a_damaged_shard_or_table() -> TestResult {
+    for name in ["shard-0-0", "table-0-0"] {
+        let mut simulation = Simulation::new(create_changing_scenario(5))?;
+        wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+        let disk = simulation.get_disk(ServerIndex(1));
+        disk.flip_bit(name, 4 * disk.list_files().unwrap()[name]);
+        disk.refuse_new_files(Some(name));
+        simulation.get_disk(ServerIndex(4)).refuse_new_files(Some("shard-0-"));
+        simulation.change_members(build_set(1..5));
+        wait_for_configuration(&mut simulation, 1, false)?;
+        run_rounds(&mut simulation, 200)?;
+        assert_eq!(
+            [1, 2, 3, 4].map(|server| is_holder(&simulation, server)),
+            [false, true, true, false],
+            "{name}"
+        );
+        disk.refuse_new_files(None);
+        wait_for_configuration(&mut simulation, 1, true)?;
+        assert!(simulation.decode_segment(build_set([1, 2]), 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn events_are_saved_and_a_shard_is_repaired_beside_floods_of_old_reads() -> TestResult {
+    let mut scenario = create_pruning_scenario(7);
+    scenario.liars.extend([5, 6].map(|it| (ServerIndex(it), vec![Behaviour::Flood])));
+    scenario.ledger_config.history_bytes_per_second = 200_000;
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_pruning(&mut simulation, build_set(0..5), 2)?;
+    let (disk, server) = (simulation.get_disk(ServerIndex(0)), ServerIndex(0));
+    simulation.crash_server(server, CrashKind::Kill);
+    ["shard-0-0", "shard-1-0"].iter().for_each(|name| disk.remove_file(name).unwrap());
+    simulation.start_server(server)?;
+    simulation.run_until("the shards are restored", |it| {
+        (0..2).all(|index| it.decode_segment(build_set(0..3), index))
+    })?;
+    save_event(&mut simulation, 0)?;
+    simulation.converge()?;
+    Ok(())
+}
