@@ -226,6 +226,18 @@ impl Entry {
         })
     }
 
+    /// Like [`Self::decode_next`], but the entry may be a stub.
+    pub fn decode_next_with_stubs(
+        federation_id: &FederationId,
+        position: Position,
+        buffer: &mut Bytes,
+    ) -> Result<Self, EntryError> {
+        let mut rest = buffer.clone();
+        Self::split_next::<true>(position, &mut rest, Event::split_next)?;
+        let bytes = buffer.split_to(buffer.len() - rest.len());
+        Ok(Self::decode_all_with_stubs(federation_id, position, bytes)?.remove(0))
+    }
+
     fn split_next<const ALLOWS_STUBS: bool>(
         position: Position,
         buffer: &mut Bytes,

@@ -197,6 +197,12 @@ pub trait LedgerStore: Send {
         positions: RangeInclusive<Position>,
     ) -> Result<Vec<Position>, StoreError>;
 
+    /// Returns candidates for the ascending missing `positions`, from the records that have lost their
+    /// header. No checksum covers them, so no peer gets them.
+    fn salvage_entries(&self, _positions: &[Position]) -> Result<Vec<Entry>, StoreError> {
+        Ok(Vec::new())
+    }
+
     /// Takes unverified `candidates` for missing positions of one such range, in ascending order.
     /// Durably stores those that are provably the certified entries, and returns their positions.
     fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError>;

@@ -31,6 +31,7 @@ pub struct LogStore {
     log: Arc<Log>,
     retrying_disk: Arc<ZeroFillDisk>,
     is_writable: bool,
+    federation_id: rampart_types::FederationId,
     /// The parameter `segment_bytes`.
     max_segment_bytes: u64,
     /// The end of the last appended block.
@@ -83,6 +84,7 @@ impl LogStore {
         Ok(Self {
             retrying_disk: options.disk.clone(),
             is_writable: options.is_writable,
+            federation_id: options.federation.id,
             max_segment_bytes: options.federation.get_parameters().segment_bytes,
             evicted_offset: segment.get_file_length(),
             segment,
@@ -445,6 +447,10 @@ impl LedgerStore for LogStore {
         positions: RangeInclusive<Position>,
     ) -> Result<Vec<Position>, StoreError> {
         Ok(self.list_missing_positions(positions)?)
+    }
+
+    fn salvage_entries(&self, positions: &[Position]) -> Result<Vec<Entry>, StoreError> {
+        self.read_headerless_entries(positions).map_err(convert_io_error)
     }
 
     fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError> {

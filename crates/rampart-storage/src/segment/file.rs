@@ -1,6 +1,7 @@
 //! One segment: its file of records, and the tables that derive from it.
 
 mod rewrite;
+mod salvage;
 
 pub(crate) use rewrite::TEMPORARY_NAMES;
 

@@ -111,6 +111,11 @@ impl RecordCodec {
         self.decode_prefix(bytes).ok().flatten()
     }
 
+    /// Returns whether `bytes` starts with a header that this segment's writer has produced.
+    pub fn has_intact_header(&self, bytes: &[u8]) -> bool {
+        bytes.get(..HEADER_BYTES).is_some_and(|it| self.compute_tag(it) == it[TAGGED_BYTES..])
+    }
+
     /// Like [`Self::decode_record`], but fails with the required length if `bytes` is too short.
     fn decode_prefix<'a>(&self, bytes: &'a [u8]) -> Result<Option<Record<'a>>, usize> {
         let header = bytes.get(..HEADER_BYTES).ok_or(HEADER_BYTES)?;

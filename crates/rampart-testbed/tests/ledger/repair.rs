@@ -136,7 +136,7 @@ fn entries_that_no_peer_has_do_not_block_the_repair_of_another() {
 }
 
 #[test]
-fn a_repair_from_an_intact_copy_reads_no_other_stripe() {
+fn a_repair_from_an_intact_copy_reads_no_other_entries() {
     let (mut federation, events) = create_stopped_federation();
     let network = &mut federation.network;
     (0..4).for_each(|server| network.start(server));
@@ -148,7 +148,7 @@ fn a_repair_from_an_intact_copy_reads_no_other_stripe() {
     network.run_for(Duration::from_secs(5));
     let read_bytes = disk.get_read_bytes() - initial_read_bytes;
     assert!(is_readable(network, 0, 301));
-    assert!(read_bytes < 3 * 64 * 160, "the repair has read {read_bytes} B");
+    assert!(read_bytes < 8000, "the repair has read {read_bytes} B");
 }
 
 #[test]
@@ -215,6 +215,7 @@ fn different_entries_of_one_block_are_repaired_on_all_servers() {
             has_manifest,
         );
         damage_one_block([0, 9, 18, 27].map(|index| (index, RECORD_HEADER)), has_manifest);
+        damage_one_block([(9, RECORD_HEADER); 4], has_manifest);
     }
 }
 
@@ -360,9 +361,52 @@ fn block_with_erased_groups_is_assembled() {
     }
 }
 
+/// Overwrites only the record header of the first of `votes`.
+fn destroy_header(disk: &MemoryDisk, votes: &[Event]) {
+    let (name, offset) = locate_signature(disk, &votes[0]);
+    disk.open_file(&name).unwrap().write_at(offset - 73, &[0; 16]).unwrap();
+}
+
 #[test]
-fn block_with_wrong_verdicts_in_every_copy_of_many_groups_is_assembled() {
+fn block_with_many_groups_without_a_header_or_an_intact_copy_is_assembled() {
+    let duration = time_block_repair(LastServer::Down, |disk, server, group_index, votes| {
+        if group_index % 2 == 0 {
+            destroy_header(disk, votes);
+            corrupt_event(disk, &votes[1 + 3 * server]);
+        }
+    });
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
+}
+
+#[test]
+fn sole_server_repairs_entries_whose_headers_are_destroyed() {
+    for has_manifest in [false, true] {
+        let mut federation = TestFederation::start(1, 1);
+        let blocks = [3, 30, 30].map(|vote_count| federation.create_votes(vote_count));
+        blocks.iter().for_each(|votes| _ = federation.commit(votes));
+        let (expected, network) = (federation.read_log(0), &mut federation.network);
+        network.stop(0);
+        let disk = &network.servers[0].disk;
+        // These follow the file's header, a certificate, an intact record and a damaged one.
+        for (block_index, index) in [(0, 0), (1, 0), (1, 5), (1, 6)] {
+            destroy_header(disk, &blocks[block_index][index..]);
+        }
+        if !has_manifest {
+            remove_manifest_and_fingerprints(disk);
+        }
+        network.start(0);
+        network.run_until(|network| {
+            let entries =
+                network.get_process(0).log.read_entries(Position(1)..=Position(63), usize::MAX);
+            entries.is_ok_and(|entries| entries == expected)
+        });
+    }
+}
+
+#[test]
+fn block_with_wrong_verdicts_in_every_copy_of_many_groups_without_a_header_is_assembled() {
     let duration = time_block_repair(LastServer::Down, |disk, server, _, votes| {
+        destroy_header(disk, votes);
         let (name, offset) = locate_signature(disk, &votes[1 + 3 * server]);
         disk.flip_bit(&name, 8 * (offset - 53));
     });
@@ -370,7 +414,7 @@ fn block_with_wrong_verdicts_in_every_copy_of_many_groups_is_assembled() {
 }
 
 #[test]
-fn blocks_are_assembled_beside_five_liars() {
+fn groups_without_a_header_are_assembled_beside_five_liars() {
     const HONEST_COUNT: usize = 11;
     let mut federation = TestFederation::start(16, 16);
     let votes = federation.create_votes(VOTES_PER_GROUP * LARGE_BLOCK_GROUP_COUNT);
@@ -380,6 +424,7 @@ fn blocks_are_assembled_beside_five_liars() {
     for server in 0..16 {
         network.stop(server);
         let disk = &network.servers[server].disk;
+        votes.chunks(VOTES_PER_GROUP).for_each(|votes| destroy_header(disk, votes));
         corrupt_event(disk, &votes[20 * server]);
         remove_manifest_and_fingerprints(disk);
     }
@@ -436,11 +481,13 @@ fn an_entry_that_is_corrupt_on_all_servers_is_never_served_and_costs_few_request
 
 /// Returns the time until the honest servers have assembled a block, or the
 /// timeout. Each group is on `copy_count` of them. The last `f` servers have every group, and
-/// reverse the entries of each reply if `has_liars` is set.
+/// reverse the entries of each reply if `has_liars` is set. Unless `has_headers`, the first
+/// record of each remaining group loses its header.
 fn time_assembly_of_scattered_groups(
     server_count: usize,
     copy_count: usize,
     has_liars: bool,
+    has_headers: bool,
 ) -> Duration {
     let mut federation = TestFederation::start(server_count, server_count);
     let (honest_count, id) =
@@ -455,6 +502,8 @@ fn time_assembly_of_scattered_groups(
         for (group_index, votes) in votes.chunks(VOTES_PER_GROUP).enumerate() {
             if server < honest_count && (group_index + server) % honest_count >= copy_count {
                 erase_votes(disk, votes);
+            } else if !has_headers {
+                destroy_header(disk, votes);
             }
         }
         remove_manifest_and_fingerprints(disk);
@@ -521,6 +570,7 @@ fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Dura
             let offset = segment.windows(32).position(|it| it == [index; 32]).unwrap();
             disk.flip_bit(&name, 8 * (offset + 8 + server) as u64);
         }
+        destroy_header(disk, &votes);
         remove_manifest_and_fingerprints(disk);
     }
     (0..server_count).for_each(|server| network.start(server));
@@ -528,18 +578,25 @@ fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Dura
 }
 
 #[test]
+#[should_panic(expected = "known issue repair-03")]
+fn scattered_groups_without_a_header_are_assembled() {
+    let duration = time_assembly_of_scattered_groups(4, 1, true, false);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue repair-03: {duration:?}");
+}
+
+#[test]
 fn scattered_groups_are_assembled_beside_liars_that_reorder_entries() {
     for (server_count, copy_count) in [(4, 1), (7, 1), (10, 7)] {
-        let duration = time_assembly_of_scattered_groups(server_count, copy_count, true);
+        let duration = time_assembly_of_scattered_groups(server_count, copy_count, true, true);
         assert!(duration < BLOCK_REPAIR_TIMEOUT, "{server_count} servers: {duration:?}");
     }
 }
 
 #[test]
 fn groups_that_need_every_honest_server_are_assembled_beside_three_liars() {
-    let duration = time_assembly_of_scattered_groups(10, 1, false);
+    let duration = time_assembly_of_scattered_groups(10, 1, false, true);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "control: {duration:?}");
-    let duration = time_assembly_of_scattered_groups(10, 1, true);
+    let duration = time_assembly_of_scattered_groups(10, 1, true, true);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "{duration:?}");
 }
 

@@ -23,6 +23,12 @@ pub(super) struct Copies {
     rejected_peers: ServerSet,
 }
 
+/// Returns the index of the copy that most of `voters` have sent.
+fn select_copy(copies: &[EntryCopy], voters: ServerSet) -> Option<u16> {
+    let vote_counts = copies.iter().map(|copy| (copy.senders & voters).len());
+    vote_counts.zip(0..).max().filter(|(count, _)| *count > 0).map(|(_, index)| index)
+}
+
 impl Copies {
     pub fn new(missing_positions: Vec<Position>) -> Self {
         let by_position = missing_positions.into_iter().map(|it| (it, Vec::new())).collect();
@@ -104,11 +110,22 @@ impl Copies {
     /// Selects the copy that most of `voters` have sent, unless they have none for some position.
     /// That is the correct copy wherever `f + 1` servers agree, or only honest ones have replied.
     pub fn select_by_plurality(&self, voters: ServerSet) -> Option<Selection> {
-        let select_copy = |copies: &Vec<EntryCopy>| {
-            let vote_counts = copies.iter().map(|copy| (copy.senders & voters).len());
-            vote_counts.zip(0..).max().filter(|(count, _)| *count > 0).map(|(_, index)| index)
+        self.by_position.values().map(|copies| select_copy(copies, voters)).collect()
+    }
+
+    /// Like [`Self::select_by_plurality`], but `own_copies` replace or complete those of `voters`.
+    pub fn list_copies_with_own(
+        &self,
+        voters: ServerSet,
+        own_copies: &BTreeMap<Position, Bytes>,
+        prefers_own: bool,
+    ) -> Option<Vec<(Position, Bytes)>> {
+        let select = |(position, copies): (&Position, &Vec<EntryCopy>)| {
+            let own = own_copies.get(position);
+            let other = select_copy(copies, voters).map(|index| &copies[index as usize].bytes);
+            Some((*position, if prefers_own { own.or(other) } else { other.or(own) }?.clone()))
         };
-        self.by_position.values().map(select_copy).collect()
+        self.by_position.iter().map(select).collect()
     }
 
     /// Returns the distinct selections of `voters` without one of them.

@@ -111,6 +111,32 @@ impl Attempt {
         Ok(())
     }
 
+    /// Offers this server's payloads without a header, alone and together with the peers' copies.
+    fn store_salvaged_entries(
+        &mut self,
+        log: &mut Log,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        let positions: Vec<_> = self.copies.iter_missing(Position(0)).collect();
+        let mut entries =
+            ignore_read_error(log.store.salvage_entries(&positions)).unwrap_or_default();
+        if entries.is_empty() {
+            return Ok(());
+        }
+        log.get_body_policy().drop_bodies(&mut entries);
+        let encode = |entry: &Entry| {
+            let mut bytes = Vec::new();
+            entry.encode_into(&mut bytes);
+            (entry.position, Bytes::from(bytes))
+        };
+        let (own_copies, voters) = (entries.iter().map(encode).collect(), self.peers.asked_peers);
+        let mut selections = BTreeSet::from([Vec::from_iter(BTreeMap::clone(&own_copies))]);
+        for prefers_own in [false, true] {
+            selections.extend(self.copies.list_copies_with_own(voters, &own_copies, prefers_own));
+        }
+        selections.into_iter().try_for_each(|it| self.store_candidates(it, log, effects))
+    }
+
     /// Stores what the replies prove, and asks further peers. Returns whether the attempt has ended.
     fn poll(
         &mut self,
@@ -143,6 +169,9 @@ impl Attempt {
         let selections = selections.iter().map(|it| self.copies.list_selected_copies(it));
         for candidates in selections.collect::<Vec<_>>() {
             self.store_candidates(candidates, log, effects)?;
+        }
+        if has_asked_all {
+            self.store_salvaged_entries(log, effects)?;
         }
         if has_asked_all || self.find_missing_position().is_none() {
             return Ok(true);

@@ -73,7 +73,13 @@ impl LogStore {
     ) -> LogResult<Vec<Position>> {
         let ((mut next, last), segments) = (positions.into_inner(), &self.log.segments);
         if next <= self.tip.get_log_size() {
-            return Ok(segments.verify_stripe(segments.get_stripe(next, self.tip.get_log_size()))?);
+            // Entries with a fingerprint need no other entry of their stripe.
+            let stripe = segments.get_stripe(next, self.tip.get_log_size());
+            let mut ranges = segments.list_damaged_ranges().into_iter();
+            let range = ranges.find(|range| stripe.contains(range.start()));
+            let range =
+                range.map(|it| next.min(*it.start())..=last.min(*stripe.end()).max(*it.end()));
+            return Ok(segments.verify_stripe(range.unwrap_or(stripe))?);
         }
         let mut gaps = Vec::new();
         while let runs @ [_, ..] = &self.read_runs(next..=last, MAX_SEARCHED_BYTES)?[..] {
@@ -127,6 +133,25 @@ impl LogStore {
         Ok(stored_positions)
     }
 
+    /// Returns the unverified entries of the missing `positions` whose records lack only their header.
+    pub(super) fn read_headerless_entries(&self, positions: &[Position]) -> io::Result<Vec<Entry>> {
+        let (federation_id, mut entries) = (&self.federation_id, Vec::new());
+        for run in positions.chunk_by(|first, second| *first + 1 == *second) {
+            let mut previous_end = None;
+            for position in run {
+                let segment = self.select_segment(*position)?;
+                let Some((entry, end)) =
+                    segment.salvage_entry(federation_id, *position, previous_end)?
+                else {
+                    break;
+                };
+                entries.push(entry);
+                previous_end = Some(end);
+            }
+        }
+        Ok(entries)
+    }
+
     fn select_segment(&self, position: Position) -> io::Result<Arc<Segment>> {
         match position <= self.tip.get_log_size() {
             true => Ok(self.log.segments.find_segment(position)?.0),
@@ -146,7 +171,10 @@ impl LogStore {
         }
         let stripe = self.log.segments.get_stripe(position, log_size);
         let leaves = stripe.start().0 - 1..stripe.end().0;
-        let Some(leaf_hashes) = self.complete_leaves(stripe, candidates, leaf_hashes)? else {
+        let Some(leaf_hashes) = self.complete_leaves(stripe.clone(), candidates, leaf_hashes)?
+        else {
+            // The root needs every entry, also those beyond the recorded range.
+            self.log.segments.verify_stripe(stripe)?;
             return Ok(false);
         };
         let root = self.log.read_tree(&self.tip, |tree| tree.read_subtree_hash(leaves));
