@@ -20,7 +20,7 @@ pub struct StatusArguments {
 pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<()> {
     let Labelled { label, body: status } =
         retry_first_requests(async || Ok(arguments.server.get_status().await?)).await?;
-    let body = serde_json::json!({ "storage": status.storage, "history": status.history, "disk": status.disk, "stores": status.stores });
+    let body = serde_json::json!({ "storage": status.storage, "history": status.history, "disk": status.disk });
     output.print_result(&Labelled { label, body }, describe_storage(&status))
 }
 
