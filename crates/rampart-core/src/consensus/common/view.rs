@@ -41,6 +41,12 @@ impl View {
         self.get_other_servers() - self.followers
     }
 
+    /// Returns whether `servers` are a quorum with the followers, and none without them.
+    pub fn needs_followers(&self, servers: ServerSet) -> bool {
+        (servers.len() + 1..=(servers | self.followers).len())
+            .contains(&self.get_committee().get_quorum())
+    }
+
     /// Returns the round on which the DAG can be extended: its quorum round, or its floor after a join.
     pub fn get_base_round(&self) -> Round {
         self.dag.get_quorum_round().max(self.dag.get_floor())

@@ -8,6 +8,8 @@ use rampart_types::ServerIndex;
 
 /// The rounds after which an own batch without a quorum of acknowledgements causes a recall.
 const ACKNOWLEDGEMENT_TIMEOUT_ROUNDS: u64 = 8;
+/// The same if only the followers can be missing. A batch usually has its quorum by then.
+const USUAL_ACKNOWLEDGEMENT_ROUNDS: u64 = 2;
 
 impl Consensus {
     /// Returns whether this server serves its clients without a part in the DAG: as a follower, or
@@ -111,7 +113,9 @@ impl Consensus {
         let Self { view, effects, .. } = self;
         let lacks_votes = self.follower_peers.has_recipients()
             && !self.catch_up.is_following()
-            && (view.timing.is_stalled(view.now)
+            && (view.needs_followers(view.dag.get_authors(view.get_base_round() + 1))
+                || self.mempool.has_batch_awaiting_followers(view, USUAL_ACKNOWLEDGEMENT_ROUNDS)
+                || view.timing.is_stalled(view.now)
                 || view.now >= self.schedule.certified_at + 2 * view.timing.get_commit_timeout()
                 || self.mempool.has_unacknowledged_batch(view, ACKNOWLEDGEMENT_TIMEOUT_ROUNDS));
         self.follower_peers.update_recall(view.now, effects, lacks_votes);

@@ -24,6 +24,16 @@ impl Mempool {
             })
     }
 
+    /// Returns whether an own batch of at least `round_count` rounds lacks a quorum only without the followers.
+    pub fn has_batch_awaiting_followers(&self, view: &View, round_count: u64) -> bool {
+        self.own_batches.iter_proposals().any(|(round, _)| {
+            round + round_count <= view.dag.get_quorum_round()
+                && view.dag.get_round(round).is_some_and(|vertices| {
+                    view.needs_followers(vertices.get_acknowledgers(view.context.own_index))
+                })
+        })
+    }
+
     /// Counts `byte_count` bytes of forwarded events that the download has brought.
     pub fn observe_downloaded(&mut self, byte_count: usize) {
         self.admission.add_drained(byte_count, &self.controller);
