@@ -105,6 +105,28 @@ fn commits_resume_when_f_servers_stop_voting_beside_followers() -> TestResult {
     Ok(())
 }
 
+/// A recall after the stall timeout would take 1.8 s, and one after eight rounds 2.4 s.
+#[test]
+fn followers_vote_within_1_5_seconds_once_only_they_are_missing_from_a_quorum() -> TestResult {
+    for stops_voting in [true, false] {
+        let mut scenario = create_scenario(7);
+        scenario.consensus_config.set_round_interval(Duration::from_millis(200));
+        scenario.consensus_config.max_round_interval = Duration::from_millis(200);
+        scenario.load.events_per_second = 500.0;
+        let mut simulation = start_with_followers(scenario, 1)?;
+        if stops_voting {
+            (5..7).for_each(|it| simulation.pause_server(ServerIndex(it)));
+        } else {
+            let rule = LinkRule::new(build_set(0..7), build_set(5..7), LinkEffect::Drop(1.0));
+            simulation
+                .add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Batch(_)))));
+        }
+        simulation.run_for(Duration::from_millis(1500))?;
+        assert!(find_followers(&simulation).is_empty(), "stops_voting is {stops_voting}");
+    }
+    Ok(())
+}
+
 #[test]
 fn events_commit_again_when_f_servers_stop_acknowledging_beside_followers() -> TestResult {
     for (server_count, follower_count) in SIZES {

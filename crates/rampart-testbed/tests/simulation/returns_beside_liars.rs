@@ -77,9 +77,10 @@ fn commits_resume_within_5_seconds_of_a_long_absence_beside_f_excluded_authors()
 }
 
 #[test]
-#[should_panic(expected = "known issue core2-04")]
 fn commits_resume_within_5_seconds_of_a_long_absence_with_round_trips_of_250_ms() {
-    assert_known_delay("core2-04", measure_long_absences(125).max().unwrap(), MAX_LATENCY, 24);
+    for (index, duration) in measure_long_absences(125).enumerate() {
+        assert!(duration < MAX_LATENCY, "run {index}: {duration:?}");
+    }
 }
 
 /// Freezes one of seven servers for `freeze_ms` beside two equivocators, with round trips of 250 ms.
@@ -103,13 +104,12 @@ fn measure_latency_after_freeze(seed: u64, freeze_ms: u64) -> TestResult<Duratio
 }
 
 #[test]
-#[should_panic(expected = "known issue fixtest17-02")]
 fn an_event_takes_under_5_seconds_after_a_freeze_that_outlasts_the_inactivity_timeout() {
     let [control_latency, latency] = [2500, 4000].map(|freeze_ms| {
         (1..5).map(|seed| measure_latency_after_freeze(seed, freeze_ms).unwrap()).max().unwrap()
     });
     assert!(control_latency < MAX_LATENCY, "control: {control_latency:?}");
-    assert_known_delay("fixtest17-02", latency, MAX_LATENCY, 10);
+    assert!(latency < MAX_LATENCY, "{latency:?}");
 }
 
 /// Three servers reach the limit on exposure, and the other four wait for their vertices.

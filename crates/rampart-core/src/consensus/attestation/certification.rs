@@ -22,8 +22,6 @@ type OwnVotes = Vec<(Round, [ServerSet; 2])>;
 pub struct Certification {
     /// Each blocked server, this one included, with the round of its latest vertex at that time.
     blocked_servers: BTreeMap<ServerIndex, Round>,
-    /// Since when [`Self::is_awaited`] has been true. Votes in flight may still end that state.
-    awaited_since: Option<Timestamp>,
     /// When this server next repeats that it is blocked.
     report_at: Timestamp,
     /// For each candidate round and [`AttestationStage`], a row for each voter and a column for each
@@ -46,7 +44,6 @@ impl Certification {
     /// Tells the peers if this server is blocked, and forgets the servers that have proposed.
     pub fn send_report(&mut self, view: &View, effects: &mut Effects) {
         self.blocked_servers.retain(|it, round| view.authors.get_latest_round(*it) == *round);
-        self.awaited_since = self.is_awaited(view).then(|| self.awaited_since.unwrap_or(view.now));
         if !self.blocked_servers.contains_key(&view.context.own_index) {
             self.report_at = Timestamp::ZERO;
         } else if view.now >= self.report_at {
@@ -55,34 +52,17 @@ impl Certification {
         }
     }
 
-    /// Returns whether votes are worth their bytes. Fewer than `f + 1` blocked honest servers usually
-    /// get their parents guaranteed by the others' edges, and votes before a quorum has finished
-    /// fetching would take the links from it.
+    /// Returns whether votes are worth their bytes. A few blocked servers usually get their parents
+    /// guaranteed by the others' edges, unless the others wait for them beside excluded authors (V7).
+    /// Faulty servers alone start no votes before a long stall.
     pub fn is_active(&self, view: &View) -> bool {
         let (committee, blocked_count) = (view.get_committee(), self.blocked_servers.len());
-        let is_finished = |server: &ServerIndex| {
-            self.blocked_servers.contains_key(server)
-                || view.authors.get_latest_round(*server) > view.dag.get_quorum_round()
-        };
+        let blocked: ServerSet = self.blocked_servers.keys().copied().collect();
         blocked_count >= committee.get_quorum()
             || blocked_count > 0 && is_long_stall(view)
-            || self.awaited_since.is_some_and(|it| view.now >= it + view.timing.get_stall_timeout())
-            || blocked_count >= committee.get_weak_quorum()
+            || blocked_count > 0
+                && (blocked | view.get_excluded()).len() >= committee.get_weak_quorum()
                 && is_quorum_late(view)
-                && committee.iter().filter(is_finished).count() >= committee.get_quorum()
-    }
-
-    /// Returns whether a quorum without excluded authors lacks only the blocked servers. The others
-    /// then wait for them (V7), and so guarantee nothing with further edges.
-    fn is_awaited(&self, view: &View) -> bool {
-        let (committee, excluded) = (view.get_committee(), view.get_excluded());
-        let blocked = self.blocked_servers.keys().copied().collect::<ServerSet>() - excluded;
-        let Some(round) = blocked.iter().map(|it| self.blocked_servers[&it]).max() else {
-            return false;
-        };
-        let proposers = view.dag.get_authors(round + 1) - excluded;
-        (blocked | excluded).len() >= committee.get_weak_quorum()
-            && (blocked | proposers).len() >= committee.get_quorum()
     }
 
     /// Counts those `votes` of `sender` that are for this server's first versions.

@@ -33,6 +33,8 @@ pub struct Allowances {
     charges: BTreeMap<Round, Vec<(ServerIndex, Usage)>>,
     usages: Vec<Usage>,
     max_usage: Usage,
+    /// For each round, the authors that are not excluded and have a strong edge to one that is.
+    referrers: BTreeMap<Round, ServerSet>,
 }
 
 impl Allowances {
@@ -41,6 +43,7 @@ impl Allowances {
         let max_faulty = committee.get_max_faulty();
         Self {
             charges: BTreeMap::new(),
+            referrers: BTreeMap::new(),
             usages: vec![Usage::default(); committee.get_size()],
             max_usage: Usage {
                 twin_count: SPARE_TWIN_COUNT + max_faulty,
@@ -49,16 +52,29 @@ impl Allowances {
         }
     }
 
+    /// Notes the edges of a new `vertex` to excluded authors.
+    pub fn observe_vertex(&mut self, view: &View, vertex: &Vertex) {
+        let excluded = view.get_excluded();
+        if !excluded.contains(vertex.author) && !(vertex.get_strong_parents() & excluded).is_empty()
+        {
+            self.referrers.entry(vertex.round).or_default().insert(vertex.author);
+        }
+    }
+
     /// Returns whether `peer` may supply more. Only the limit on bytes applies while the next quorum
-    /// may need any twin: during a stall, behind an honest server's quorum, or while the quorums
-    /// lack honest vertices and need excluded authors.
+    /// may need any twin: during a stall, behind an honest server's quorum, or while an honest
+    /// server's quorum has needed excluded authors.
     pub fn has_balance(&self, view: &View, peer: ServerIndex) -> bool {
         let usage = self.usages[peer.as_usize()];
         let (base_round, excluded) = (view.get_base_round(), view.get_excluded());
+        let has_honest_referrer = |(_, authors): (_, &ServerSet)| {
+            (*authors | excluded).len() >= view.get_committee().get_weak_quorum()
+        };
         let earlier_authors = view.dag.get_authors(base_round - 1);
         let is_behind = view.authors.get_network_round() > base_round + 1
             || !(earlier_authors & excluded).is_empty()
-                && (earlier_authors - excluded).len() < view.get_committee().get_quorum();
+                && (earlier_authors - excluded).len() < view.get_committee().get_quorum()
+            || self.referrers.range(base_round - 1..).any(has_honest_referrer);
         let is_regular =
             (is_behind || usage.twin_count < self.max_usage.twin_count) && !excluded.contains(peer);
         !self.is_exhausted(view, peer) && (is_regular || view.timing.is_stalled(view.now))
@@ -101,6 +117,7 @@ impl Allowances {
 
     /// Refunds the rounds at or below `prune_round`, which have left memory.
     pub fn prune_rounds(&mut self, prune_round: Round) {
+        self.referrers = self.referrers.split_off(&(prune_round + 1));
         let retained = self.charges.split_off(&(prune_round + 1));
         let refunded = std::mem::replace(&mut self.charges, retained);
         for (supplier, charge) in refunded.into_values().flatten() {

@@ -12,6 +12,8 @@ use crate::protocol::ConsensusMessage;
 use rampart_types::{Round, ServerIndex, ServerSet, VertexId};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The limit on the ancestors in one reply. It holds `gc_depth` rounds of four excluded authors.
+const MAX_ANCESTOR_COUNT: usize = 192;
 /// The shortest run of missing slots that is requested as a chain. Shorter ones are usually in flight.
 const MIN_GAP_ROUND_COUNT: usize = 3;
 /// The most rounds between a gap and its author's next pending vertex. A request also spans those.
@@ -37,15 +39,19 @@ impl ChainRequests {
     /// Returns the request for the ancestors of the new ones among `twins`, which are of one round.
     ///
     /// It covers as many rounds as fit one reply: a server that fetches more slowly than its peers wait
-    /// makes them reference further chains. Each ancestor also needs a `ParentsRequest`, and those must
-    /// fit the supplier's queue.
+    /// makes them reference further chains. It asks for fewer before the exclusions, where this server
+    /// probably has the same versions.
     pub fn take_request(&mut self, view: &View, twins: &[VertexId]) -> Option<ConsensusMessage> {
         let round = twins.first()?.round;
+        let first_round =
+            twins.iter().map(|it| view.authors.get_exclusion_start(it.author)).min()?;
         let author_count = view.get_excluded().len().max(twins.len());
-        let round_count = (round - view.dag.get_floor().0 - 1)
+        let [min_count, max_count] =
+            [MAX_REQUESTED_VERSION_COUNT, MAX_ANCESTOR_COUNT].map(|it| (it / author_count) as u64);
+        let round_count = (round - first_round.0)
             .0
-            .min((MAX_REQUESTED_VERSION_COUNT / author_count) as u64)
-            as u8;
+            .clamp(min_count, max_count)
+            .min((round - view.dag.get_floor().0 - 1).0) as u8;
         let is_new = |id: &VertexId| round_count > 0 && self.ids.insert(*id);
         let ids: Vec<_> = twins.iter().copied().filter(is_new).collect();
         (!ids.is_empty()).then_some(ConsensusMessage::ChainRequest { ids, round_count })
@@ -114,7 +120,7 @@ impl ChainRequests {
 
 /// Returns the ancestors that the authors of `ids` have signed, over up to `round_count` edges between those
 /// authors. Those are strong edges, or an excluded author's nearest deeper ones after a skipped round.
-/// The nearest are first, and at most [`MAX_REQUESTED_VERSION_COUNT`] are returned.
+/// The nearest are first, and at most [`MAX_ANCESTOR_COUNT`] are returned.
 ///
 /// An author that is not excluded has one version in a slot, so its vertices of those rounds need no path
 /// of edges. Strong edges end at a round that it has skipped, and any later vertex may have the deeper edge.
@@ -139,7 +145,7 @@ pub fn list_chain(view: &View, ids: &[VertexId], round_count: u8) -> Vec<VertexI
             parents.extend(vertices.map(|vertex| vertex.get_id()));
         }
         parents.retain(|id| !ancestors.contains(id));
-        level = parents.into_iter().take(MAX_REQUESTED_VERSION_COUNT - ancestors.len()).collect();
+        level = parents.into_iter().take(MAX_ANCESTOR_COUNT - ancestors.len()).collect();
         ancestors.extend(&level);
     }
     ancestors

@@ -21,12 +21,21 @@ pub const PENDING_WINDOW_ROUNDS: u64 = 16;
 pub struct VerifiedVertex {
     sender: ServerIndex,
     pub vertex: Arc<Vertex>,
+    parents: Option<NamedParents>,
 }
+
+/// The strong parents of one vertex that may not be first versions.
+type NamedParents = Vec<(ServerIndex, Digest)>;
 
 /// The path from a received vertex to the DAG.
 pub struct Synchronizer {
     /// The vertices that have arrived since the last poll, each with its sender.
     unverified: Vec<(ServerIndex, Arc<Vertex>)>,
+    /// For each peer, its last `Parents` message that no request has caused. In the reply to a
+    /// `ChainRequest` the next message is that vertex.
+    early_parents: BTreeMap<ServerIndex, (VertexId, NamedParents)>,
+    /// Those of the `unverified` vertices.
+    named_parents: BTreeMap<(ServerIndex, VertexId), NamedParents>,
     pending: PendingSet,
     allowances: Allowances,
     fetcher: Fetcher,
@@ -38,6 +47,8 @@ impl Synchronizer {
     pub fn new(committee: Committee, seed: u64) -> Self {
         Self {
             unverified: Vec::new(),
+            early_parents: BTreeMap::new(),
+            named_parents: BTreeMap::new(),
             pending: PendingSet::default(),
             allowances: Allowances::new(committee),
             fetcher: Fetcher::new(committee, seed),
@@ -75,6 +86,11 @@ impl Synchronizer {
         if is_of_interest(view, &vertex.get_id())
             && !self.merge_duplicate(view, sender, &vertex.get_id())
         {
+            if let Some((id, parents)) = self.early_parents.remove(&sender)
+                && id == vertex.get_id()
+            {
+                self.named_parents.insert((sender, id), parents);
+            }
             self.unverified.push((sender, vertex));
         }
     }
@@ -89,9 +105,12 @@ impl Synchronizer {
         differences: &[(ServerIndex, Digest)],
     ) {
         // Only faulty authors have twins, so a longer list names invented parents.
-        if differences.len() <= view.get_committee().get_max_faulty()
-            && self.fetcher.accept_reply(Dependency::Twins(id, depth), sender)
-            && self.allowances.has_balance(view, sender)
+        if differences.len() > view.get_committee().get_max_faulty() {
+            return;
+        }
+        if !self.fetcher.accept_reply(Dependency::Twins(id, depth), sender) {
+            self.early_parents.insert(sender, (id, differences.to_vec()));
+        } else if self.allowances.has_balance(view, sender)
             && let Some(pending) = self.pending.get(&id)
             && pending.mismatches.get(&depth) == Some(&None)
             && let Some(ids) =
@@ -161,7 +180,13 @@ impl Synchronizer {
         let forgers: ServerSet = invalid_indexes.into_iter().map(|it| received[it].0).collect();
         forgers.iter().for_each(|it| effects.report_misbehaviour(it, "invalid vertex signature"));
         received.retain(|(sender, _)| !forgers.contains(*sender));
-        received.into_iter().map(|(sender, vertex)| VerifiedVertex { sender, vertex }).collect()
+        let mut named_parents = std::mem::take(&mut self.named_parents);
+        let add_parents = |(sender, vertex): (_, Arc<Vertex>)| VerifiedVertex {
+            sender,
+            parents: named_parents.remove(&(sender, vertex.get_id())),
+            vertex,
+        };
+        received.into_iter().map(add_parents).collect()
     }
 
     /// Makes a new vertex pending, unless it is a twin and its sender has no allowance. Returns
@@ -178,6 +203,7 @@ impl Synchronizer {
         {
             return None;
         }
+        self.allowances.observe_vertex(view, vertex);
         let other_version = self.find_version(view, vertex).cloned();
         if other_version.is_some() {
             if !self.allowances.has_balance(view, sender) {
@@ -190,6 +216,13 @@ impl Synchronizer {
         let was_fetched =
             sender != vertex.author || vertex.round < view.authors.get_latest_round(sender);
         self.pending.insert(vertex.clone(), sender, was_fetched, view.now);
+        if let Some(parents) = &verified.parents
+            && self.allowances.has_balance(view, sender)
+            && let Some(ids) = verify_differences(view, &self.pending, vertex, 1, parents)
+        {
+            self.allowances.charge_parents(sender, vertex.round, ids.len());
+            self.pending.set_twin_parents(&vertex.get_id(), 1, Some(ids));
+        }
         other_version
     }
 

@@ -4,7 +4,8 @@ use super::chains::list_chain;
 use super::fetcher::MAX_REQUESTED_VERSION_COUNT;
 use crate::consensus::common::{Effects, View};
 use crate::protocol::{ConsensusMessage, TrafficClass};
-use rampart_types::{ServerIndex, Vertex};
+use borsh::BorshSerialize;
+use rampart_types::{ServerIndex, Vertex, VertexId};
 use std::sync::Arc;
 
 /// The size of a reply at which further vertices are omitted. The next request names them again.
@@ -36,11 +37,16 @@ pub fn answer_vertex_request(
         }
         ConsensusMessage::ChainRequest { ids, round_count } => {
             let ids = list_chain(view, ids, *round_count);
-            send_vertices(
-                effects,
-                peer,
-                ids.iter().filter_map(|id| Some(&dag.find_node(id)?.1.vertex)),
-            );
+            let build_replies = |id: &VertexId| {
+                let vertex =
+                    dag.find_node(id).filter(|_| !effects.is_volatile(id))?.1.vertex.clone();
+                let parents = name_excluded_parents(view, id).into_iter();
+                Some(parents.chain([ConsensusMessage::Vertex(vertex)]).collect::<Vec<_>>())
+            };
+            let replies: Vec<_> = limit_bytes(ids.iter().filter_map(build_replies)).collect();
+            // In ascending order, no vertex makes `peer` request the parents that follow it.
+            let replies = replies.into_iter().rev().flatten().collect();
+            effects.send_replies(peer, TrafficClass::Repair, replies);
             false
         }
         ConsensusMessage::ParentsRequest(request) => {
@@ -71,10 +77,27 @@ fn send_vertices<'a>(
     peer: ServerIndex,
     vertices: impl Iterator<Item = &'a Arc<Vertex>>,
 ) {
+    effects.send_vertices(peer, limit_bytes(vertices));
+}
+
+/// Ends `items` at [`MAX_REPLY_BYTES`].
+fn limit_bytes<T: BorshSerialize>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
     let mut byte_count = 0;
-    let fits_reply = |vertex: &&Arc<Vertex>| {
-        byte_count += borsh::object_length(vertex).unwrap_or_default();
+    items.take_while(move |item| {
+        byte_count += borsh::object_length(item).unwrap_or_default();
         byte_count <= MAX_REPLY_BYTES
-    };
-    effects.send_vertices(peer, vertices.take_while(fits_reply));
+    })
+}
+
+/// Returns the message that saves the recipient of an excluded author's vertex `id` its `ParentsRequest`:
+/// the strong parents that can be twins.
+fn name_excluded_parents(view: &View, id: &VertexId) -> Option<ConsensusMessage> {
+    let excluded = view.get_excluded();
+    let id = Some(*id).filter(|id| {
+        excluded.contains(id.author) && id.round > view.authors.get_exclusion_start(id.author)
+    })?;
+    let parents = view.dag.find_parents(&id, 1)?.into_iter();
+    let differences =
+        parents.filter(|it| excluded.contains(it.author)).map(|it| (it.author, it.digest));
+    Some(ConsensusMessage::Parents { vertex: id, depth: 1, differences: differences.collect() })
 }

@@ -290,6 +290,26 @@ fn accepts_twins_beyond_the_regular_count_while_the_quorums_need_an_equivocator(
 }
 
 #[test]
+fn accepts_twins_beyond_the_regular_count_once_an_honest_vertex_references_an_equivocator() {
+    // Server 6 is excluded, and one more of the seven may be faulty.
+    for (referrer_count, expected_count) in [(1, 18), (2, 40)] {
+        let fixture = Fixture::with_size(7);
+        let first_round = fixture.sign_round(&[]);
+        let mut server = fixture.start_server(build_records(&first_round));
+        receive_broadcasts(&mut server, STEP, &[sign_twin(&fixture, &first_round[5], 100)]);
+        server.poll_outputs(STEP);
+        receive_broadcasts(&mut server, STEP, &fixture.sign_round(&first_round)[..referrer_count]);
+        for version in 1..=40 {
+            let twin = sign_twin(&fixture, &first_round[5], version);
+            receive_message(&mut server, STEP, 1, ConsensusMessage::Vertex(twin));
+        }
+        server.poll_outputs(STEP);
+        let versions = server.get_dag().get_round(Round(1)).unwrap().get_versions(ServerIndex(6));
+        assert_eq!(versions.len(), 2 + expected_count);
+    }
+}
+
+#[test]
 fn twins_of_twins_stay_within_their_suppliers_share_of_512_mib_in_a_long_stall() {
     let fixture = Fixture::with_size(400);
     let mut parents = fixture.sign_round(&[]);
@@ -462,5 +482,5 @@ fn the_reply_to_a_chain_request_crosses_the_skipped_rounds_of_an_excluded_author
         _ => None,
     };
     let replies = poll_messages(&mut server, Timestamp::ZERO);
-    assert_eq!(replies.into_iter().filter_map(get_round).collect::<Vec<_>>(), [7, 5, 3, 1]);
+    assert_eq!(replies.into_iter().filter_map(get_round).collect::<Vec<_>>(), [1, 3, 5, 7]);
 }
