@@ -230,6 +230,31 @@ paths:
           content:
             application/vnd.rampart.entries.v1: {}
         default: { $ref: "#/components/responses/Error" }
+  /v1/proofs/orders:
+    get:
+      operationId: getOrderProofs
+      summary: Prove the approved and enacted orders that name some positions
+      parameters:
+        - { name: from, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 9007199254740991 } }
+        - { name: to, in: query, description: The default is from, schema: { type: integer, minimum: 1, maximum: 9007199254740991 } }
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/OrderProofsReply" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/erasures:
+    get:
+      operationId: getErasures
+      summary: Read the erasure policy and the open orders
+      responses:
+        "200":
+          description: The result
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ErasuresReply" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/days/{day}:
     get:
       operationId: getDay
@@ -505,6 +530,58 @@ components:
         entry: { $ref: "#/components/schemas/Entry" }
         proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         certificate: { $ref: "#/components/schemas/Certificate" }
+        order: { $ref: "#/components/schemas/OrderProof" }
+    OrderProof:
+      type: object
+      description: An entry with the verdict approved or enacted, under the certificate beside it
+      additionalProperties: false
+      required: [entry, proof]
+      properties:
+        entry: { $ref: "#/components/schemas/Entry" }
+        proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+    OrderProofsReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [orders, next]
+      properties:
+        orders: { type: array, maxItems: 8, items: { $ref: "#/components/schemas/OrderProof" } }
+        certificate: { $ref: "#/components/schemas/Certificate" }
+        next: { $ref: "#/components/schemas/Count" }
+    ErasuresReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [policy, is_enactment_suspended, day_target_count, unapproved_orders, approved_orders, enacted_target_count, unremoved_target_count]
+      properties:
+        policy:
+          type: [object, "null"]
+          required: [keys, threshold, grace_days, daily_target_limit]
+          properties:
+            keys: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+            threshold: { $ref: "#/components/schemas/Count" }
+            grace_days: { $ref: "#/components/schemas/Count" }
+            daily_target_limit: { $ref: "#/components/schemas/Count" }
+        is_enactment_suspended: { type: boolean }
+        day_target_count: { $ref: "#/components/schemas/Count" }
+        unapproved_orders:
+          type: array
+          items:
+            type: object
+            required: [position, target_count, keys]
+            properties:
+              position: { $ref: "#/components/schemas/Count" }
+              target_count: { $ref: "#/components/schemas/Count" }
+              keys: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        approved_orders:
+          type: array
+          items:
+            type: object
+            required: [position, target_count, enactment_day]
+            properties:
+              position: { $ref: "#/components/schemas/Count" }
+              target_count: { $ref: "#/components/schemas/Count" }
+              enactment_day: { $ref: "#/components/schemas/Count" }
+        enacted_target_count: { $ref: "#/components/schemas/Count" }
+        unremoved_target_count: { $ref: "#/components/schemas/Count" }
     ReceiptReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]
@@ -540,6 +617,7 @@ components:
         proof: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         entry: { $ref: "#/components/schemas/Entry" }
         certificate: { $ref: "#/components/schemas/Certificate" }
+        order: { $ref: "#/components/schemas/OrderProof" }
     ConsistencyReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]

@@ -65,6 +65,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Spreading a hot server's payload](hot-servers.md)
 - [Store entries once, after their certificate](one-fsync-per-commit.md)
 - [Storing a day's progress](day-progress.md)
+- [Orders: erasing a body on all servers](orders.md)
 - [Stubs: rejected bodies, local erasure and the work of registrations](stubs.md)
 - [Submissions, receipts and streams over HTTP](api-transport.md)
 - [Sustained runs of the simulator](sustained-simulation.md)

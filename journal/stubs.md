@@ -57,5 +57,4 @@ because its seeds depend on the federation ID.
 
 ## Orders
 
-Not built. `BodyPolicy::drops_body` in Rust and `dropsBody` in TypeScript are the only definitions of a final stub, and downloads, repairs, sealing, the audit and the clients
-all ask them. Enacted orders would add their targets there, from the control state on a server and from appended receipts in a client.
+See [orders](orders.md).

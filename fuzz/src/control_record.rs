@@ -4,8 +4,8 @@ use crate::vectors::VERIFIER;
 use crate::{decode_and_reencode, prefix_selector};
 use rampart_core::ledger::control::{ControlState, LogTime};
 use rampart_types::{
-    Action, Announcement, Day, Digest, Event, EventHeader, EventKind, Nonce, ParameterValue,
-    Position, Record, RequestAction, Signature, encode,
+    Action, Announcement, Day, Digest, ErasureTarget, Event, EventHeader, EventKind, Nonce,
+    ParameterValue, Position, Record, RequestAction, Signature, encode,
 };
 use std::sync::Arc;
 
@@ -63,7 +63,18 @@ fn apply_steps(steps: Vec<Step>) -> Arc<ControlState> {
 pub fn build_seeds() -> Vec<Vec<u8>> {
     let member_id = VERIFIER.get_federation().configuration.members[0].id;
     let (name, value) = ("min_member_count".into(), ParameterValue::Integer(1));
+    let keys =
+        VERIFIER.get_federation().configuration.members[..2].iter().map(|it| it.operator_key);
+    let policy = [
+        ("keys", ParameterValue::Keys(keys.collect())),
+        ("grace_days", ParameterValue::Integer(0)),
+    ]
+    .map(|(name, value)| Action::SetParameter { name: format!("erasure_policy.{name}"), value });
+    let targets = vec![ErasureTarget { position: Position(1), id: Default::default() }];
     let records = [
+        Record::Propose(policy.into()),
+        Record::Order(targets.clone()),
+        Record::Enact(targets),
         Record::Announce(Announcement {
             member_id,
             address: Some("a:1".into()),

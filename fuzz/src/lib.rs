@@ -17,6 +17,7 @@ pub mod export_segment;
 pub mod fragment_set;
 pub mod http1_request;
 pub mod old_directory;
+pub mod order_proof;
 pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
@@ -69,6 +70,7 @@ pub const TARGETS: &[Target] = list_targets!(
     fragment_set,
     http1_request,
     old_directory,
+    order_proof,
     peer_message,
     peer_session,
     receipt,

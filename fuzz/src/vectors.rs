@@ -9,6 +9,8 @@ pub static EVENTS: LazyLock<Value> =
     LazyLock::new(|| include_str!("../../docs/vectors/events.json").parse().unwrap());
 pub static RECEIPTS: LazyLock<Value> =
     LazyLock::new(|| include_str!("../../docs/vectors/receipts.json").parse().unwrap());
+pub static ENTRIES: LazyLock<Value> =
+    LazyLock::new(|| include_str!("../../docs/vectors/entries.json").parse().unwrap());
 pub static BULK: LazyLock<Value> =
     LazyLock::new(|| include_str!("../../docs/vectors/bulk.json").parse().unwrap());
 pub static VERIFIER: LazyLock<ReceiptVerifier> = LazyLock::new(|| {

@@ -4,20 +4,26 @@ import { VerificationError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import type { Entry, EventEntry } from "./formats.js";
 
-/** `dropped`: by the federation's rules no server keeps the body. `withheld`: other servers may have it. */
-export type BodyStatus = "present" | "dropped" | "withheld";
+/** `dropped`: no server keeps the body of this rejected event. `erased`: an enacted order names it. `withheld`: other servers may have it. */
+export type BodyStatus = "present" | "dropped" | "erased" | "withheld";
 
 export const isRejected = (entry: Entry) => "event" in entry && !["accepted", "approved", "enacted"].includes(entry.verdict);
 
-/** The only definition of a final stub. The parameter is never switched off, so an outdated chain errs only toward `withheld`. */
-function dropsBody(federation: Federation, entry: Entry): boolean {
+/** The parameter is never switched off, so an outdated chain errs only toward `withheld`. */
+function dropsRejectedBody(federation: Federation, entry: Entry): boolean {
   return isRejected(entry) && federation.findConfiguration(entry.position).parameters.drop_rejected_bodies === true;
+}
+
+/** The only definition of a final stub. No order applies to an authorized control event. */
+function dropsBody(federation: Federation, entry: Entry): boolean {
+  return dropsRejectedBody(federation, entry) || (federation.orders.isEnacted(entry) && (entry.kind !== "control" || isRejected(entry)));
 }
 
 /** Returns whether a verified entry has its body, or why it has none. */
 export function classifyBody(federation: Federation, entry: Entry): BodyStatus {
   if (!("event" in entry) || entry.event.body !== null) return "present";
-  return dropsBody(federation, entry) ? "dropped" : "withheld";
+  if (dropsRejectedBody(federation, entry)) return "dropped";
+  return dropsBody(federation, entry) ? "erased" : "withheld";
 }
 
 /** Returns `entry` as the log has it, which is without a body that the federation drops. */
@@ -26,9 +32,9 @@ export function dropBody(federation: Federation, entry: EventEntry): EventEntry 
   return event.body && dropsBody(federation, entry) ? { ...entry, event: { ...event, body: null, body_length: event.body.length / 2 } } : entry;
 }
 
-/** Returns whether an unknown change of parameters may have dropped a body that `entries` lack. */
-export function hasUnexplainedStub(federation: Federation, entries: Entry[]): boolean {
-  return entries.some((entry) => classifyBody(federation, entry) === "withheld" && isRejected(entry));
+/** Returns the stubs among `entries` that no verified rule or order explains. */
+export function listUnexplainedStubs(federation: Federation, entries: Entry[]): Entry[] {
+  return entries.filter((entry) => classifyBody(federation, entry) === "withheld" && !federation.orders.isApproved(entry));
 }
 
 export function createWithheldError({ position }: Entry): VerificationError {
@@ -50,12 +56,11 @@ export class StubSenders {
     private readonly serverCount: number,
   ) {}
 
-  /** Records the verified `entries` of one server. Returns the first whose withheld body neither `f + 1` servers nor all listed ones lack. */
+  /** Records the verified `entries` of one server. Returns the first withheld body that no approved order names, and that neither `f + 1` servers nor all listed ones lack. */
   findUnconfirmedStub(url: string, entries: Entry[]): Entry | undefined {
     const minSenderCount = Math.min(this.federation.maxFaultyCount + 1, this.serverCount);
     let unconfirmedStub: Entry | undefined;
-    for (const entry of entries) {
-      if (classifyBody(this.federation, entry) !== "withheld") continue;
+    for (const entry of listUnexplainedStubs(this.federation, entries)) {
       const stub = this.stubs.get(entry.id) ?? { position: entry.position, urls: new Set<string>() };
       this.stubs.set(entry.id, stub);
       if (stub.urls.add(url).size < minSenderCount) unconfirmedStub ??= entry;

@@ -14,6 +14,7 @@ export type VerificationReason =
   | "day"
   | "inclusion"
   | "withheld"
+  | "order"
   | "bitmap_size"
   | "unknown_signer"
   | "too_few_signers"

@@ -6,6 +6,7 @@ import { applyChange, computeNextDigest, type Configuration, TRANSITION, type Tr
 import { requireCondition, VerificationError } from "./errors.js";
 import { type Certificate, CHECKPOINT, type Checkpoint, type Quorum, SERVERS } from "./formats.js";
 import { type Genesis, selectGenesisCodec } from "./genesis.js";
+import { KnownOrders } from "./orders.js";
 import { runSteps, type Steps } from "./steps.js";
 
 type PublicKey = InstanceType<typeof bls12_381.G2.Point>;
@@ -36,6 +37,8 @@ export class Federation {
   readonly id: string;
   /** That of the genesis. */
   readonly committeeDigest: string;
+  /** The erasure orders that have been verified with this object. */
+  readonly orders = new KnownOrders();
   private readonly configurations: Configuration[];
   /** Element `i` leads from configuration `i` to `i + 1`. */
   private readonly transitions: Transition[] = [];
@@ -131,6 +134,7 @@ export class Federation {
     this.checkCommittee(certificate, configuration);
     const content = CHECKPOINT.encode(new ByteWriter(), certificate.checkpoint).getBytes();
     yield* this.verifyQuorumInSteps("rampart/checkpoint/v1", content, certificate.quorum, configuration);
+    this.orders.observeCheckpoint(certificate.checkpoint);
   }
 
   /** Throws unless `quorum` signed `content` under the domain tag `tag`. */

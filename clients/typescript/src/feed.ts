@@ -1,7 +1,7 @@
 // Reads pages by the policy of docs/clients.md. A server whose page is mostly new is asked again at once. After each hedge
 // delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time.
 
-import { createWithheldError, hasUnexplainedStub, StubSenders } from "./bodies.js";
+import { createWithheldError, listUnexplainedStubs, StubSenders } from "./bodies.js";
 import { ByteReader } from "./codec.js";
 import { type DeliveredLog, isEpochStart } from "./continuity.js";
 import { ApiError, hasReason } from "./errors.js";
@@ -29,7 +29,7 @@ interface PageRequest {
   controller: AbortController;
   startTime: number;
   /** Whether the server's chain has been fetched for the stubs of this page. */
-  hasFetchedChain?: boolean;
+  hasUpdatedPolicy?: boolean;
   result?: { reply: Reply } | { error: unknown };
 }
 
@@ -168,8 +168,8 @@ export class FeedReader {
     if ("error" in result) throw result.error;
     const { body, bodyDurationMs, state, isCurrent } = result.reply;
     const page = await this.verifyPage(request, body);
-    if (!request.hasFetchedChain && hasUnexplainedStub(this.federation, page.entries)) {
-      request.hasFetchedChain = true;
+    if (!request.hasUpdatedPolicy && listUnexplainedStubs(this.federation, page.entries).length > 0) {
+      request.hasUpdatedPolicy = true;
       this.awaitReply(slot, request, this.positionTracker.updateBodyPolicy(slot.url, page.entries, request.controller.signal).then(() => result.reply));
       return [];
     }

@@ -116,4 +116,12 @@ export interface Receipt<E extends Entry = Entry> {
   entry: E;
   proof: string[];
   certificate: Certificate;
+  /** The order for which the entry is a stub, under the same certificate. */
+  order?: IncludedEntry;
+}
+
+/** An entry with its audit path. */
+export interface IncludedEntry {
+  entry: Entry;
+  proof: string[];
 }

@@ -7,6 +7,7 @@ export { Federation } from "./federation.js";
 export type { Certificate, Checkpoint, DayEndEntry, Entry, EventEntry, EventKind, EventStub, LoggedEvent } from "./formats.js";
 export type { Genesis } from "./genesis.js";
 export type { EvidenceOutcome, Receipt, ServerState, SignedEvent, Verdict } from "./formats.js";
+export { decodeOrder, type ErasureOrder, type ErasureTarget } from "./orders.js";
 export type { AccountStatus, ServerStatus } from "./reads.js";
 export type { EntryQuery, Matches } from "./search.js";
 export { verifyPage, verifyReceipt } from "./verify.js";

@@ -1,6 +1,6 @@
 // The end of the log, found without trusting any one server.
 
-import { hasUnexplainedStub } from "./bodies.js";
+import { isRejected, listUnexplainedStubs } from "./bodies.js";
 import { hashBytes } from "./bytes.js";
 import { formatCursor, getEpoch, requireEpoch } from "./continuity.js";
 import { ApiError, hasReason, requireCondition } from "./errors.js";
@@ -11,7 +11,11 @@ import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEO
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
-import { parseReceipt, verifyReceiptInSteps } from "./verify.js";
+import { parseIncludedEntry, parseReceipt, verifyOrderInSteps, verifyReceiptInSteps } from "./verify.js";
+
+const MAX_PROVEN_ORDER_COUNT = 8;
+/** The JSON of an order with its proof has up to 25 KiB. */
+const MAX_ORDER_REPLY_BYTES = (MAX_PROVEN_ORDER_COUNT + 1) * (32 << 10);
 
 /** The limit on the retries of one server's failed requests in one query. */
 const MAX_RETRY_COUNT = 4;
@@ -103,10 +107,27 @@ export class PositionTracker {
     });
   }
 
-  /** Fetches the chain of a server if that may explain one of its stubs. After a failure they count as withheld. */
+  /** Asks a server for the changes of parameters and the orders that explain its stubs. After a failure they count as withheld. */
   async updateBodyPolicy(url: string, entries: Entry[], signal: AbortSignal): Promise<void> {
-    if (!hasUnexplainedStub(this.federation, entries)) return;
-    await this.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
+    const stubs = listUnexplainedStubs(this.federation, entries).sort((left, right) => left.position - right.position);
+    if (stubs.some(isRejected)) await this.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
+    await this.downloadOrders(url, stubs, signal).catch(() => undefined);
+  }
+
+  /** Verifies the orders of one server that name the ascending `candidates`. */
+  private async downloadOrders(url: string, candidates: Entry[], signal: AbortSignal): Promise<void> {
+    const stubs = listUnexplainedStubs(this.federation, candidates);
+    if (stubs.length === 0) return;
+    const [from, to] = [stubs[0]!.position, stubs.at(-1)!.position];
+    const reply = parseReply((await this.servers.sendRequest(url, `/v1/proofs/orders?from=${from}&to=${to}`, { signal, maxBytes: MAX_ORDER_REPLY_BYTES })).body);
+    if (!Array.isArray(reply.orders) || reply.orders.length === 0) return;
+    const [orders, certificate] = [reply.orders.slice(0, MAX_PROVEN_ORDER_COUNT).map(parseIncludedEntry), CERTIFICATE.parse(reply.certificate, "certificate")];
+    // The chain has the grace period.
+    if (orders.some(({ entry }) => "verdict" in entry && entry.verdict === "approved")) await this.downloadChain(url, this.federation.configurationNumber, signal);
+    await this.checkCommittee(url, certificate, signal);
+    for (const order of orders) await timeSlicer.runSteps(verifyOrderInSteps(this.federation, order, certificate), signal);
+    const next = Number(reply.next);
+    if (next > from) await this.downloadOrders(url, stubs.filter(({ position }) => position >= next), signal);
   }
 
   /** Imports the transitions of one server that follow configuration `number`. */

@@ -9,8 +9,9 @@ import { requireCondition, VerificationError } from "./errors.js";
 import { checkEventContent, computeEventId, verifyEventSignature } from "./event.js";
 import type { Federation } from "./federation.js";
 import * as formats from "./formats.js";
-import type { Certificate, DayEndEntry, Entry, EventKind, Receipt, Verdict } from "./formats.js";
+import type { Certificate, DayEndEntry, Entry, EventKind, IncludedEntry, Receipt, Verdict } from "./formats.js";
 import { type ComputeRoot, verifyAuditPath, verifyLeafRange } from "./merkle.js";
+import { decodeOrder, type ErasureOrder } from "./orders.js";
 import { runSteps, type Steps } from "./steps.js";
 
 /** The number of entries that are decoded and hashed in one step. */
@@ -27,20 +28,40 @@ const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
 /** Checks every field of a receipt's JSON, alone or in an API reply, and returns the receipt. Throws a `VerificationError`. */
 export function verifyReceipt(federation: Federation, json: unknown, { allowsWithheldBody = false } = {}): Receipt {
   const receipt = runSteps(verifyReceiptInSteps(federation, json));
-  if (!allowsWithheldBody) checkBodies(federation, [receipt.entry]);
+  const isErased = receipt.order && decodeOrder(receipt.order.entry)?.stage === "enacted";
+  if (!allowsWithheldBody && !isErased) checkBodies(federation, [receipt.entry]);
   return receipt;
 }
 
 /** The entry's body may be withheld. */
 export function* verifyReceiptInSteps(federation: Federation, json: unknown): Steps<Receipt> {
   const receipt = parseReceipt(json);
-  const { entry, proof, certificate } = receipt;
+  const { entry, order, certificate } = receipt;
+  yield* verifyEntryInSteps(federation, receipt, certificate);
+  if (order) {
+    const { targets } = yield* verifyOrderInSteps(federation, order, certificate);
+    const isNamed = "event" in entry && (entry.kind !== "control" || isRejected(entry)) && targets.some(({ position, id }) => position === entry.position && id === entry.id);
+    requireCondition(isNamed, "order", `the order at position ${order.entry.position} does not name the entry`);
+  }
+  return receipt;
+}
+
+/** Checks that `certificate` covers an approved or enacted order, and lets `federation` remember it. */
+export function* verifyOrderInSteps(federation: Federation, included: IncludedEntry, certificate: Certificate): Steps<ErasureOrder> {
+  yield* verifyEntryInSteps(federation, included, certificate);
+  const order = decodeOrder(included.entry);
+  requireCondition(order, "order", `the entry at position ${included.entry.position} is no approved or enacted order`);
+  // A change of the policy cancels all open orders, so only the latest one matters.
+  federation.orders.addOrder(order, included.entry.day, certificate.checkpoint, federation.findConfiguration().parameters);
+  return order;
+}
+
+function* verifyEntryInSteps(federation: Federation, { entry, proof }: IncludedEntry, certificate: Certificate): Steps<void> {
   federation.checkCommittee(certificate);
   yield* verifyContent(federation, entry);
   checkPlacement(entry, certificate);
   verifyAuditPath(certificate.checkpoint, entry.position - 1, computeLeafHash(entry), proof);
   yield* federation.verifyCertificateInSteps(certificate);
-  return receipt;
 }
 
 /** Checks a binary page that must start at `firstPosition` and withhold no body, and returns its entries. */
@@ -113,14 +134,21 @@ export function parseReceipt(json: unknown): Receipt {
   requireCondition(!isPending, "malformed", "the reply is about a pending event; submit the same event again for its receipt");
   // With a top-level `entry`, a reader could mistake that for the verified one.
   const receipt = "receipt" in reply && !("entry" in reply) ? parseObject(reply.receipt, "receipt") : reply;
-  rejectUnknownFields(receipt, ["entry", "proof", "certificate"], "receipt");
-  const { entry, proof, certificate } = receipt;
+  rejectUnknownFields(receipt, ["entry", "proof", "certificate", "order"], "receipt");
+  const { entry, proof, certificate, order } = receipt;
+  const fields = { ...parseIncludedEntry({ entry, proof }), certificate: formats.CERTIFICATE.parse(certificate, "certificate") };
+  return order === undefined ? fields : { ...fields, order: parseIncludedEntry(order) };
+}
+
+export function parseIncludedEntry(json: unknown): IncludedEntry {
+  const fields = parseObject(json, "order");
+  rejectUnknownFields(fields, ["entry", "proof"], "order");
+  const { entry, proof } = fields;
   const entryCodec = "day_end" in parseObject(entry, "entry") ? formats.DAY_END_ENTRY : formats.EVENT_ENTRY;
   return {
     // `verifyContent` checks that `kind` matches the form.
     entry: entryCodec.parse(entry, "entry") as Entry,
     proof: formats.PROOF.parse(proof, "proof"),
-    certificate: formats.CERTIFICATE.parse(certificate, "certificate"),
   };
 }
 

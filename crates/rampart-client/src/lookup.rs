@@ -8,7 +8,7 @@ use futures::{StreamExt, channel::mpsc};
 use rampart_types::api::{
     Account, ErrorCode, EvidenceOutcome, Label, Labelled, Receipt, ServerState, Status,
 };
-use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId};
+use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId, Position};
 use std::pin::pin;
 use std::sync::{Mutex, OnceLock};
 use tokio::time::{sleep, timeout};
@@ -56,12 +56,26 @@ impl FederationClient {
             let error = ErrorCause::from_invalid_reply("the proof has no certificate");
             let certificate = server.attribute_error(body.certificate.ok_or(error))?;
             let receipt =
-                Receipt { entry: body.entry, proof: body.proof, certificate, order: None };
+                Receipt { entry: body.entry, proof: body.proof, certificate, order: body.order };
             let is_expected = |entry: &Entry| {
                 entry.day == day && matches!(entry.content, EntryContent::DayEnd(_))
             };
             self.check_receipt(index, &receipt, is_expected).await?;
             Ok(Ok(Labelled { label, body: receipt }))
+        })
+        .await
+    }
+
+    /// Returns the verified entry at `position`. One server suffices for a stub, so it may withhold the body.
+    pub async fn fetch_entry(&self, position: Position) -> Result<Entry, ClientError> {
+        self.race_servers(|index| async move {
+            let server = &self.servers[index];
+            let body = server.get_inclusion_proof(position, None).await?.body;
+            let error = ErrorCause::from_invalid_reply("the proof has no certificate");
+            let certificate = server.attribute_error(body.certificate.ok_or(error))?;
+            let receipt =
+                Receipt { entry: body.entry, proof: body.proof, certificate, order: body.order };
+            self.check_receipt(index, &receipt, |entry| entry.position == position).await
         })
         .await
     }

@@ -332,11 +332,13 @@ impl Drivers {
     /// Does the log's background work until the server stops. It runs at normal priority, because
     /// it holds locks that the ledger may wait for.
     pub fn run_maintenance(&self, maintenance: &LogMaintenance, home: crate::Home) -> Result<()> {
+        let mut order_recorder = crate::home::OrderRecorder::open(home.clone())?;
         let mut erasure_watcher = crate::home::ErasureWatcher::new(home);
         let mut scrubber = maintenance.create_scrubber();
         let mut indexer = maintenance.create_filter_indexer();
         while !self.is_stopped.load(Relaxed) {
             erasure_watcher.apply_changes(maintenance)?;
+            order_recorder.record_orders(maintenance);
             let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot build an index of filtered reads");
                 false

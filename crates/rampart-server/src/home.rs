@@ -8,6 +8,7 @@
 //! | `configurations.json` | the chain that a mirror's operator trusts, if any |
 //! | `epoch.json` | [`EpochState`], after a resume |
 //! | `erased.json` | the bodies that the operator has erased |
+//! | `erased-by-order` | the events that enacted orders have erased |
 //! | `stamp.json` | the generation that `data/` has reached |
 //! | `configurations.json` | the chain, after a change |
 //! | `keys/` | secret keys, readable by the owner only |
@@ -16,8 +17,10 @@
 mod erased;
 mod keyring;
 mod migration;
+mod ordered;
 
 pub(crate) use erased::ErasureWatcher;
+pub(crate) use ordered::OrderRecorder;
 mod mirror;
 
 pub use keyring::{HomeKeyring, MemberKeys};
@@ -183,7 +186,7 @@ impl Home {
             config.build_storage_config(),
         )
         .with_context(context)?;
-        storage.maintenance.set_erased_events(self.read_erased_events()?).with_context(context)?;
+        self.apply_erasures(&storage.maintenance).with_context(context)?;
         // The write-ahead log of another member looks like a lost one.
         if !is_used || !storage.wal_contents.get_signing_state().1 {
             data_owner::write_owner(&path, &federation, keys.member_id);

@@ -87,6 +87,8 @@ pub struct AuditReport {
     pub dropped_body_count: u64,
     /// Other stubs: bodies that the operator has erased, or that the server still requests.
     pub withheld_body_count: u64,
+    /// The stubs that enacted orders of this log name.
+    pub erased_body_count: u64,
     pub log_root: Digest,
 }
 
@@ -146,7 +148,8 @@ struct Replay<I: Iterator> {
     state_count: u64,
     day_ends: Vec<(DayEnd, Arc<Configuration>)>,
     dropped_body_count: u64,
-    withheld_body_count: u64,
+    /// The stubs that are not dropped. An order follows the stub that it explains.
+    other_stubs: Vec<rampart_types::ErasureTarget>,
     /// The manifest digest of the snapshot at which the replay has started, until its seal is replayed.
     unsealed_digest: Option<Digest>,
 }
@@ -176,7 +179,7 @@ impl Audit<'_> {
             state_count: 0,
             day_ends: Vec::new(),
             dropped_body_count: 0,
-            withheld_body_count: 0,
+            other_stubs: Vec::new(),
             unsealed_digest: None,
         };
         let history = match start {
@@ -223,6 +226,9 @@ impl Audit<'_> {
         let control_state = replay.executor.get_control_state();
         (control_state.get_activated_changes().iter().zip(&replay.configurations))
             .try_for_each(|(it, signers)| self.verify_transition(it, signers))?;
+        let enacted = replay.executor.get_control_state().get_body_policy().enacted;
+        let erased_body_count =
+            replay.other_stubs.iter().filter_map(|it| enacted.find_order(it)).count() as u64;
         Ok(AuditReport {
             certificate_count: replay.state_count,
             first_position,
@@ -236,7 +242,8 @@ impl Audit<'_> {
             )?,
             discarded_bytes: self.log.count_invalid_bytes()?,
             dropped_body_count: replay.dropped_body_count,
-            withheld_body_count: replay.withheld_body_count,
+            withheld_body_count: replay.other_stubs.len() as u64 - erased_body_count,
+            erased_body_count,
             log_root: replay.frontier.compute_root(),
         })
     }
@@ -393,7 +400,7 @@ impl<I: Iterator<Item = Result<CertifiedState, StoreError>>> Replay<I> {
                 return Err(EntryError::Stub(position).into());
             }
             match state.get_body_policy().is_withheld(entry) {
-                true => self.withheld_body_count += 1,
+                true => self.other_stubs.extend(rampart_types::ErasureTarget::from_entry(entry)),
                 false => self.dropped_body_count += 1,
             }
         }

@@ -110,6 +110,7 @@ pub fn open_storage(
         tracing::warn!("stored log may be incomplete: {cause}");
     }
     let log_store = log.store;
+    wal.erasure_flag = log_store.get_wal_erasure_flag();
     if is_new {
         disk.remove_file(NEW_SERVER_FILE_NAME)?;
         disk.sync_directory()?;

@@ -4,7 +4,7 @@ use crate::LogReader;
 use bytes::Bytes;
 use rampart_core::ledger::sealing::HistoryStores;
 use rampart_core::ledger::{DayRecordKey, EntryRun, ServedLog, StoreError};
-use rampart_types::{CertifiedState, Digest, Position};
+use rampart_types::{BodyPolicy, CertifiedState, Digest, Position};
 use std::ops::RangeInclusive;
 
 impl ServedLog for LogReader {
@@ -14,6 +14,18 @@ impl ServedLog for LogReader {
 
     fn get_head(&self) -> Option<CertifiedState> {
         LogReader::get_head(self).as_deref().cloned()
+    }
+
+    fn get_body_policy(&self) -> BodyPolicy {
+        LogReader::get_body_policy(self)
+    }
+
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError> {
+        LogReader::prove_inclusion(self, position, log_size)
     }
 
     fn read_encoded_entries(

@@ -62,7 +62,7 @@ impl ErasurePolicy {
     }
 
     /// Returns the first of `keys` that is repeated, or for which anyone can sign.
-    pub fn find_invalid_key(keys: &[AccountKey]) -> Option<AccountKey> {
+    pub(crate) fn find_invalid_key(keys: &[AccountKey]) -> Option<AccountKey> {
         let mut earlier_keys = BTreeSet::new();
         keys.iter().copied().find(|key| !is_strong_key(&key.0) || !earlier_keys.insert(*key))
     }

@@ -1,6 +1,9 @@
 //! The protocol parameters: as files list them, and as this release interprets them.
 
-use crate::{AccountKey, EventKind, MAX_BODY_BYTES, MAX_JSON_INTEGER, MAX_SERVER_COUNT, encode};
+use crate::{
+    AccountKey, ErasurePolicy, EventKind, MAX_BODY_BYTES, MAX_JSON_INTEGER, MAX_POLICY_KEY_COUNT,
+    MAX_SERVER_COUNT, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive, str::FromStr};
@@ -42,6 +45,8 @@ pub enum ParameterError {
     Range { name: &'static str, value: u64, range: RangeInclusive<u64> },
     #[error("parameter stripe_entry_count is {0}; expected a power of two")]
     StripeEntryCount(u64),
+    #[error("parameter erasure_policy.keys has the key {0} twice, or that is no valid account key")]
+    PolicyKey(AccountKey),
     #[error("parameters are invalid: {0}")]
     Field(String),
     #[error("parameter {0:?} does not exist in version 1")]
@@ -106,6 +111,23 @@ pub struct Parameters {
     /// The accepted registrations of one day after which the next needs one more bit of work (N4).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registration_step: Option<u64>,
+    /// The keys that may order erasures (E3). [`ErasurePolicy`] describes these four parameters.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", rename = "erasure_policy.keys")]
+    pub erasure_keys: Vec<AccountKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "erasure_policy.threshold")]
+    pub erasure_threshold: Option<u64>,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        rename = "erasure_policy.grace_days"
+    )]
+    pub erasure_grace_days: Option<u64>,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        rename = "erasure_policy.daily_target_limit"
+    )]
+    pub erasure_daily_target_limit: Option<u64>,
 }
 
 fn get_constant<const VALUE: u64>() -> u64 {
@@ -133,6 +155,10 @@ impl Default for Parameters {
             max_post_body_bytes: Some(16 << 10),
             max_moderation_body_bytes: Some(4 << 10),
             registration_step: Some(65_536),
+            erasure_keys: Vec::new(),
+            erasure_threshold: None,
+            erasure_grace_days: None,
+            erasure_daily_target_limit: None,
         }
     }
 }
@@ -160,7 +186,7 @@ impl Parameters {
 
     /// Returns these parameters without E1 and N4, which an upgraded federation lacks.
     #[must_use]
-    pub const fn without_content_rules(self) -> Self {
+    pub fn without_content_rules(self) -> Self {
         Self {
             drop_rejected_bodies: false,
             max_registration_body_bytes: None,
@@ -194,6 +220,9 @@ impl Parameters {
     pub fn validate(&self) -> Result<(), ParameterError> {
         let limit_body =
             |name, limit: Option<u64>| (name, limit.unwrap_or(0), 0..=MAX_BODY_BYTES as u64);
+        let key_count = self.erasure_keys.len() as u64;
+        // An empty list of keys turns the policy off, whatever its threshold.
+        let max_threshold = if key_count == 0 { MAX_POLICY_KEY_COUNT as u64 } else { key_count };
         let limits = [
             ("wave_length", self.wave_length, 4..=8),
             ("leader_slot_count", self.leader_slot_count, 1..=16),
@@ -210,8 +239,20 @@ impl Parameters {
             limit_body("max_body_bytes.post", self.max_post_body_bytes),
             limit_body("max_body_bytes.moderation", self.max_moderation_body_bytes),
             ("registration_step", self.registration_step.unwrap_or(1), 1..=MAX_JSON_INTEGER),
+            ("erasure_policy.keys' length", key_count, 0..=MAX_POLICY_KEY_COUNT as u64),
+            ("erasure_policy.threshold", self.erasure_threshold.unwrap_or(1), 1..=max_threshold),
+            // These two bound the open orders in the control state.
+            ("erasure_policy.grace_days", self.erasure_grace_days.unwrap_or(0), 0..=90),
+            (
+                "erasure_policy.daily_target_limit",
+                self.erasure_daily_target_limit.unwrap_or(1),
+                1..=10_000,
+            ),
         ];
         limits.into_iter().try_for_each(|(name, value, range)| check_range(name, value, range))?;
+        if let Some(key) = ErasurePolicy::find_invalid_key(&self.erasure_keys) {
+            return Err(ParameterError::PolicyKey(key));
+        }
         if !self.stripe_entry_count.is_power_of_two() {
             return Err(ParameterError::StripeEntryCount(self.stripe_entry_count));
         }

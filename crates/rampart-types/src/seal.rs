@@ -36,6 +36,13 @@ pub struct StripeRow {
     pub byte_count: u32,
 }
 
+impl StripeRow {
+    /// Returns `false` for a row of a draft table, which has only its subtree root. No seal covers one.
+    pub fn is_encoded(&self) -> bool {
+        self.byte_count > 0
+    }
+}
+
 /// The stripes of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StripeTable {

@@ -2,8 +2,8 @@
 
 use crate::ceremony;
 use crate::commands::{
-    audit, cluster, confirm_intact, demo, erase, keygen, member, migrate, present, proposal, sign,
-    status, storage, submit, tail, verify,
+    audit, cluster, confirm_intact, demo, erase, erasure, keygen, member, migrate, present,
+    proposal, sign, status, storage, submit, tail, verify,
 };
 use crate::output::{Output, parse_arguments};
 use crate::resume;
@@ -61,6 +61,9 @@ enum Command {
     Migrate(migrate::MigrateArguments),
     /// Remove the bodies of events from one server
     Erase(erase::EraseArguments),
+    /// Order the erasure of bodies on all servers, and list the orders
+    #[command(subcommand)]
+    Erasure(erasure::ErasureCommand),
     /// Make an account key
     Keygen(keygen::KeygenArguments),
     /// Print a signed event as JSON
@@ -119,6 +122,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode> {
         Command::ConfirmIntact(arguments) => confirm_intact::run_confirm_intact(arguments, output)?,
         Command::Migrate(arguments) => migrate::run_migrate(arguments, output)?,
         Command::Erase(arguments) => erase::run_erase(arguments, output)?,
+        Command::Erasure(command) => block_on(erasure::run_erasure_command(command, output))?,
         Command::Keygen(arguments) => keygen::run_keygen(&arguments, output)?,
         Command::Sign(arguments) => block_on(sign::run_sign(arguments))?,
         Command::Submit(arguments) => return block_on(submit::run_submit(arguments, output)),

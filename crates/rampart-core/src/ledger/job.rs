@@ -2,7 +2,7 @@
 
 use super::day::{SegmentsJob, SegmentsResult};
 use super::membership::{CoinJob, CoinResult, Participant};
-use super::sealing::{HistoryStores, SealingJob, SealingResult};
+use super::sealing::{HistoryStores, ResealingJob, ResealingResult, SealingJob, SealingResult};
 use super::sync::{ChunkJob, ChunkResult};
 use super::{PendingSync, StoreError, history, joining};
 use crate::{Context, Timestamp};
@@ -74,6 +74,7 @@ pub(super) enum Work {
     Sync(PendingSync),
     DayRecords(Vec<PendingSync>),
     Sealing(SealingJob),
+    Resealing(ResealingJob),
     Joining(StoreJob<joining::Step>),
     History(StoreJob<history::Step>),
 }
@@ -88,6 +89,7 @@ pub(super) enum WorkResult {
     Sync(Result<(), StoreError>),
     DayRecords(Result<(), StoreError>),
     Sealing(SealingResult),
+    Resealing(ResealingResult),
     Joining(StoreResult<joining::Step>),
     History(StoreResult<history::Step>),
 }
@@ -117,6 +119,7 @@ impl LedgerJob {
             Work::Sync(_) => JobKind::Sync,
             Work::DayRecords(_) => JobKind::DayRecords,
             Work::Sealing(ref job) => job.kind,
+            Work::Resealing(_) => JobKind::History,
             Work::Joining(_) | Work::History(_) => JobKind::History,
         }
     }
@@ -163,6 +166,7 @@ impl LedgerJob {
             Work::Joining(job) => WorkResult::Joining(job.run(context)),
             Work::History(job) => WorkResult::History(job.run(context)),
             Work::Sealing(job) => WorkResult::Sealing(job.run()),
+            Work::Resealing(job) => WorkResult::Resealing(job.run()),
             Work::Sync(sync) => WorkResult::Sync(sync.0()),
             Work::DayRecords(steps) => WorkResult::DayRecords(
                 steps.into_iter().try_for_each(|step| step.0().inspect(|()| report_progress())),

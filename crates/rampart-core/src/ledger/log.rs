@@ -90,6 +90,8 @@ pub(super) struct Log {
     /// The snapshot that the next downloaded block follows.
     pending_base: Option<Box<LogBase>>,
     base_retry_at: Timestamp,
+    /// Identifies the last policy that the store has got.
+    stored_policy: Option<(ConfigurationNumber, Digest)>,
 }
 
 impl Log {
@@ -126,6 +128,7 @@ impl Log {
             is_reattaching: false,
             pending_base: None,
             base_retry_at: Timestamp::ZERO,
+            stored_policy: None,
         })
     }
 
@@ -160,7 +163,17 @@ impl Log {
         }
     }
 
-    /// Applies E1 to `entries` from peers, and records the bodies to request. It precedes their write.
+    /// Gives the store the policy of the control state, if that has changed.
+    pub fn update_stored_policy(&mut self) -> Result<(), StoreError> {
+        let Some(state) = self.control.get_state() else { return Ok(()) };
+        let key = (state.get_configuration().number, state.get_orders().get_digest());
+        match self.stored_policy.replace(key) == Some(key) {
+            true => Ok(()),
+            false => self.store.set_body_policy(state.get_body_policy()),
+        }
+    }
+
+    /// Applies E1 and the enacted orders to `entries` from peers, and records the bodies to request. It precedes their write.
     pub fn admit_entries(&mut self, entries: &mut [Entry]) -> Result<(), StoreError> {
         let policy = self.get_body_policy();
         policy.drop_bodies(entries);
@@ -493,6 +506,8 @@ impl Log {
         if let Some(control_state) = self.control.get_state() {
             store_final_state(&mut *self.store, control_state, &block.state)?;
         }
+        // No client may see an approval and then get the body.
+        self.update_stored_policy()?;
         self.store.append(&block)?;
         self.head = LogHead::from(&block.state);
         self.executor.remove_stored_registrations(self.head.log_size);

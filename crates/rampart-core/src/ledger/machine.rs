@@ -12,7 +12,7 @@ use super::job::WorkResult;
 use super::joining::Joining;
 use super::log::Log;
 use super::membership::Membership;
-use super::sealing::Sealer;
+use super::sealing::{Resealer, Sealer};
 use super::sync::{BodyFetcher, CatchUp, EntryReply, Repair, Serving, Sources};
 use super::{
     Application, DayProgress, HaltReason, LedgerConfig, LedgerInput, LedgerOutput, LedgerStatus,
@@ -50,6 +50,7 @@ pub struct Ledger {
     evidence: EvidenceTracker,
     serving: Serving,
     sealer: Sealer,
+    resealer: Resealer,
     joining: Joining,
     history: History,
     effects: Effects,
@@ -98,6 +99,7 @@ impl Ledger {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
             joining: Joining::new(&context, &config, &log),
             history: History::new(&context, &config, &log, (member_id, source_seed)),
+            resealer: Resealer::new(&context, member_id, log.store.get_history_stores()),
             sealer: Sealer::new(&context, member_id, log.store.get_history_stores()),
             log,
             current_day,
@@ -204,6 +206,11 @@ impl Ledger {
                 ),
                 WorkResult::Sealing(result) => {
                     if self.sealer.handle_result(result, &self.log, effects.now)? {
+                        self.next_status_at = effects.now;
+                    }
+                }
+                WorkResult::Resealing(result) => {
+                    if self.resealer.handle_result(result, &self.log, effects.now)? {
                         self.next_status_at = effects.now;
                     }
                 }
@@ -357,6 +364,7 @@ impl Ledger {
         self.body_fetcher.handle_reply(reply, sources, effects);
         self.sealer.handle_reply(reply, sources, effects);
         self.history.fetcher.handle_entries(reply, sources, effects);
+        self.resealer.handle_reply(reply, sources, effects);
     }
 
     fn poll_components(&mut self) -> Result<(), HaltReason> {
@@ -387,6 +395,7 @@ impl Ledger {
         self.sealer.fetch_bodies(log, sources, effects);
         log.rebuild_replay_set(effects)?;
         log.control.restore_state(&*log.store, effects)?;
+        log.update_stored_policy()?;
         log.control.publish_state(record_writer, effects);
         self.poll_membership()?;
         let Self { log, record_writer, sources, effects, .. } = self;
@@ -422,6 +431,7 @@ impl Ledger {
         self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
         let Self { log, joining, history, sources, effects, .. } = self;
         let has_room = history.has_room_for_segment();
+        self.resealer.poll((log, self.sealer.get_revision()), &mut history.fetcher, sources, effects);
         joining.poll(log, &mut self.catch_up, (&mut history.fetcher, has_room), sources, effects);
         history.poll((log, self.membership.get_directory()), joining, sources, effects);
         if self.joining.needs_next_entries() {
@@ -465,7 +475,7 @@ impl Ledger {
                 .is_some_and(|it| self.membership.is_share_missing(it)),
             unreached_checkpoint: self.evidence.get_unreached_checkpoint(&self.record_writer),
             unrepaired_range: self.repair.get_unrepaired_range(),
-            sealing: self.sealer.get_status().clone(),
+            sealing: self.resealer.extend_status(self.sealer.get_status().clone()),
             joining: self.joining.get_status(),
             storage: self.history.get_status(),
             counters: self.effects.counters,

@@ -3,7 +3,7 @@
 use super::sealing::HistoryStores;
 use super::{DayRecordKey, EntryRun, LedgerStore, StoreError};
 use bytes::Bytes;
-use rampart_types::{CertifiedState, Digest, Position};
+use rampart_types::{BodyPolicy, CertifiedState, Digest, Position, TargetIndex};
 use std::ops::RangeInclusive;
 
 /// A stored log that any thread may have a view of. Each method is that of [`LedgerStore`].
@@ -11,6 +11,15 @@ pub trait ServedLog {
     fn get_history_stores(&self) -> Option<HistoryStores>;
 
     fn get_head(&self) -> Option<CertifiedState>;
+
+    /// Returns the orders for which reads of entries may return stubs.
+    fn get_body_policy(&self) -> BodyPolicy;
+
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError>;
 
     fn read_encoded_entries(
         &self,
@@ -44,6 +53,21 @@ impl ServedLog for dyn LedgerStore + '_ {
 
     fn get_head(&self) -> Option<CertifiedState> {
         LedgerStore::get_head(self)
+    }
+
+    /// Peers get the bodies of approved orders.
+    fn get_body_policy(&self) -> BodyPolicy {
+        let mut policy = LedgerStore::get_body_policy(self);
+        policy.approved = TargetIndex::default();
+        policy
+    }
+
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError> {
+        LedgerStore::prove_inclusion(self, position, log_size)
     }
 
     fn read_encoded_entries(

@@ -4,7 +4,8 @@ use super::sealing::HistoryStores;
 use super::snapshot::LogBase;
 use bytes::Bytes;
 use rampart_types::{
-    AccountKey, CertifiedState, ConfigurationNumber, Day, DayEnd, Digest, Entry, EventId, Position,
+    AccountKey, BodyPolicy, CertifiedState, ConfigurationNumber, Day, DayEnd, Digest, Entry,
+    EventId, Position,
 };
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -121,6 +122,13 @@ pub trait LedgerStore: Send {
     /// Returns whether the operator has erased the body of `id` (E6). No write stores such a body.
     fn is_erased(&self, id: &EventId) -> bool;
 
+    /// Takes the certified `policy`. From now on the API withholds the bodies of its orders, no write
+    /// stores those of the enacted ones, and the store removes them in the background (E4, E5).
+    fn set_body_policy(&mut self, policy: BodyPolicy) -> Result<(), StoreError>;
+
+    /// Returns the last such policy.
+    fn get_body_policy(&self) -> BodyPolicy;
+
     /// Returns the first position from `first_position` on that may hold a provisional stub.
     fn find_missing_body(&self, first_position: Position) -> Option<Position>;
 
@@ -141,6 +149,13 @@ pub trait LedgerStore: Send {
 
     /// Returns the Merkle root of the first `size` entries, for `1 <= size <= log size`.
     fn read_root(&self, size: Position) -> Result<Digest, StoreError>;
+
+    /// Returns the RFC 6962 audit path of `position`, for `1 <= position <= log_size <= size of the log`.
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError>;
 
     /// Returns the RFC 6962 consistency proof between two sizes, for `1 <= old_size <= new_size`.
     fn prove_consistency(

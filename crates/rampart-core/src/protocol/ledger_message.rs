@@ -96,7 +96,7 @@ pub enum DataRequest {
 }
 
 /// A non-empty prefix of a requested range, with the proof that it is certified.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct LogChunk {
     /// Entries in the encoding of [`rampart_types::Entry::encode_into`].
     pub entries: Payload,
@@ -106,6 +106,42 @@ pub struct LogChunk {
     pub consistency_proof: Vec<Digest>,
     /// If `state` is of an earlier epoch or of earlier members, the proof that the sender's head extends it.
     pub epoch_proof: Option<PrefixProof>,
+    /// The orders that explain stubs among `entries`. They follow those entries in the log.
+    pub orders: Option<Box<OrderProofs>>,
+}
+
+/// The two optional fields are rare, and share one byte that tells which follow.
+impl BorshSerialize for LogChunk {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let Self { entries, state, consistency_proof, epoch_proof, orders } = self;
+        let flags = u8::from(epoch_proof.is_some()) | u8::from(orders.is_some()) << 1;
+        (entries, state, consistency_proof, flags).serialize(writer)?;
+        epoch_proof.iter().try_for_each(|it| it.serialize(writer))?;
+        orders.iter().try_for_each(|it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for LogChunk {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (entries, state, consistency_proof, flags @ 0..4u8) = <_>::deserialize_reader(reader)?
+        else {
+            return Err(std::io::Error::new(
+                std::io::ErrorKind::InvalidData,
+                "chunk has unknown flags",
+            ));
+        };
+        let epoch_proof = (flags & 1 != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        let orders = (flags & 2 != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        Ok(Self { entries, state, consistency_proof, epoch_proof, orders })
+    }
+}
+
+/// The receipts of approved or enacted orders (E2).
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OrderProofs {
+    pub certificate: CommitCertificate,
+    /// The position, the encoded entry and the audit path of each.
+    pub orders: Vec<(Position, Payload, Vec<Digest>)>,
 }
 
 /// What the next members tell each other about the selected dealings. Each key decrypts the sender's

@@ -124,11 +124,13 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
         highest_version: MAX_PROTOCOL_VERSION,
     };
     let announcement = state.find_missing_announcement(&member.identity_key, &announcement);
-    let seal = (handle.get_ledger_status().sealing.attested_seal)
-        .and_then(|seal| state.find_missing_seal_record(&member.identity_key, seal));
+    let sealing = handle.get_ledger_status().sealing.clone();
+    let seals = sealing
+        .iter_attested_seals()
+        .filter_map(|seal| state.find_missing_seal_record(&member.identity_key, seal));
     announcement
         .into_iter()
-        .chain(seal)
+        .chain(seals)
         .chain(handle.get_member_report().policy_votes.iter().cloned())
         .chain(state.find_missing_ready_record(&member.identity_key))
         .collect()

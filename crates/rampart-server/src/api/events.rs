@@ -17,8 +17,8 @@ use rampart_types::api::{
     Placement, Receipt, ReceiptReply, SavedGroup, ServerState, list_multiproof_ranges,
 };
 use rampart_types::{
-    CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId, FederationId,
-    Position, Signature,
+    BodyStatus, CommitCertificate, Digest, Entry, EntryContent, Event, EventError, EventId,
+    FederationId, Position, Signature,
 };
 use serde::Deserialize;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -315,10 +315,9 @@ fn build_receipt_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>
     snapshot.build_json(ReceiptReply { receipt })
 }
 
-/// Returns an error reply that also has the receipt of the stub `entry` (E6).
-fn build_withheld_reply(snapshot: &Snapshot, entry: JsonEntry, proof: Vec<Digest>) -> Reply {
-    let (code, id) = (ErrorCode::BodyWithheld, entry.id);
-    let receipt = Receipt { entry, proof, certificate: get_certificate(snapshot), order: None };
+/// Returns an error reply that also has the `receipt` of a stub (E4, E6).
+fn build_withheld_reply(snapshot: &Snapshot, receipt: &Receipt) -> Reply {
+    let (code, id) = (ErrorCode::BodyWithheld, receipt.entry.id);
     let body = serde_json::json!({ "code": code, "message": code.get_description(), "id": id, "receipt": receipt });
     reply::build_json(snapshot.get_label(), StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS, body)
 }
@@ -479,10 +478,21 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
     let build_reply = move |log: &LogReader| {
         let first_position = log.get_first_position();
         Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
-            Some((entry, proof)) if policy.is_withheld(&entry) => {
-                build_withheld_reply(&snapshot, (&entry).into(), proof)
+            Some((entry, proof)) => {
+                let order = super::erasures::explain_stub(log, &policy, &entry, snapshot.position);
+                // Without its order, a client cannot tell an erased body from a withheld one.
+                let is_withheld = match policy.classify_body(&entry) {
+                    BodyStatus::Present | BodyStatus::Dropped => false,
+                    BodyStatus::Erased => order.is_none(),
+                    BodyStatus::Withheld => true,
+                };
+                let certificate = get_certificate(&snapshot);
+                let receipt = Receipt { entry: (&entry).into(), proof, certificate, order };
+                match is_withheld {
+                    true => build_withheld_reply(&snapshot, &receipt),
+                    false => snapshot.build_json(ReceiptReply { receipt }),
+                }
             }
-            Some((entry, proof)) => build_receipt_reply(&snapshot, (&entry).into(), proof),
             None if is_pending => build_pending_reply(&snapshot, id),
             None => {
                 let first_position = first_position.max(log.get_first_position());

@@ -52,7 +52,7 @@ pub(super) async fn get_configurations(api: &Arc<Api>, request: &Request) -> Api
     api.read_log(&request.lease, read_page).await
 }
 
-fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
+pub(super) fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
     let message = "this server is reading the control state from its log";
     api.handle.get_control_state().ok_or_else(|| ErrorReply::new(ErrorCode::Unavailable, message))
 }

@@ -9,6 +9,7 @@ mod compression;
 mod control;
 mod dashboard;
 mod entry_query;
+mod erasures;
 mod events;
 mod evidence;
 mod fair_queue;

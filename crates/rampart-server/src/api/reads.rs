@@ -57,15 +57,18 @@ pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> Ap
     if let Some(response) = check_served(&snapshot, "position or log_size", log_size) {
         return Ok(response);
     }
+    let policy = api.handle.get_body_policy();
     let read_proof = move |log: &LogReader| {
-        Ok((log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?))
+        let (proof, entry) =
+            (log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?);
+        Ok((super::erasures::explain_stub(log, &policy, &entry, log_size), proof, entry))
     };
-    let (proof, entry) =
+    let (order, proof, entry) =
         api.read_history(request.lease.class, &request.lease, 0, read_proof).await?;
     let certificate =
         snapshot.certificate.as_deref().filter(|_| log_size == snapshot.position).cloned();
     let entry = JsonEntry::from(&entry);
-    Ok(snapshot.build_json(InclusionReply { position, log_size, proof, entry, certificate }))
+    Ok(snapshot.build_json(InclusionReply { position, log_size, proof, entry, certificate, order }))
 }
 
 #[derive(Deserialize)]

@@ -4,8 +4,8 @@ use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
 use super::{
-    Api, dashboard, events, evidence, membership, metrics, pages, reads, status, stream, stripes,
-    sync,
+    Api, dashboard, erasures, events, evidence, membership, metrics, pages, reads, status, stream,
+    stripes, sync,
 };
 use http::{Method, Uri};
 use rampart_types::api::{
@@ -38,6 +38,8 @@ pub(super) enum Route {
     Configurations,
     Members,
     Proposals,
+    Erasures,
+    OrderProofs,
     Liveness,
     Readiness,
     Metrics,
@@ -79,6 +81,8 @@ impl Route {
             ("/v1/proofs", "inclusion") => Self::InclusionProof,
             ("/v1/proofs", "consistency") => Self::ConsistencyProof,
             ("/v1/proofs", "absence") => Self::AbsenceStatement,
+            ("/v1/proofs", "orders") => Self::OrderProofs,
+            ("/v1", "erasures") => Self::Erasures,
             ("/v1", "status") => Self::Status,
             ("/v1", "diagnostics") => Self::Diagnostics,
             ("/v1", "genesis") => Self::Genesis,
@@ -108,6 +112,7 @@ impl Route {
                 | Genesis
                 | Members
                 | Proposals
+                | Erasures
         )
     }
 
@@ -135,6 +140,7 @@ impl Route {
             | Self::Genesis
             | Self::Evidence
             | Self::Members
+            | Self::Erasures
             | Self::Proposals => RequestClass::History,
             Self::Status | Self::Liveness | Self::Readiness | Self::Metrics => RequestClass::Health,
             // A browser's submission waits for its preflight.
@@ -170,6 +176,8 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         Route::Configurations => membership::get_configurations(api, request).await,
         Route::Members => membership::get_members(api, request).await,
         Route::Proposals => membership::get_proposals(api, request).await,
+        Route::Erasures => erasures::get_erasures(api, request).await,
+        Route::OrderProofs => erasures::get_order_proofs(api, request).await,
         Route::Liveness => Ok(status::get_liveness(api)),
         Route::Readiness => Ok(status::get_readiness(api)),
         Route::Metrics => Ok(metrics::get_metrics(api)),

@@ -42,6 +42,12 @@ impl Home {
         })
     }
 
+    /// Gives a log that has just been opened the events whose bodies it must not store.
+    pub(super) fn apply_erasures(&self, maintenance: &LogMaintenance) -> Result<()> {
+        maintenance.set_formerly_ordered_events(self.read_ordered_events()?);
+        Ok(maintenance.set_erased_events(self.read_erased_events()?)?)
+    }
+
     /// Applies `update` to `erased.json`, under a lock that orders concurrent commands.
     pub fn update_erased_events(
         &self,

@@ -49,7 +49,7 @@ impl Home {
             let (seed, config) = (generate_seed()?, config.build_storage_config());
             let storage =
                 open_storage(disk, federation, accounts, &seed, MIRROR_MEMBER_ID, config)?;
-            storage.maintenance.set_erased_events(self.read_erased_events()?)?;
+            self.apply_erasures(&storage.maintenance)?;
             Ok(storage)
         };
         open().with_context(|| format!("cannot open the data directory {}", path.display()))

@@ -70,9 +70,11 @@ impl LogMaintenance {
         log.guard_write(|| {
             Ok(log.flush_pending_tip(state)?
                 || log.remove_erased_bodies()?
+                || log.remove_ordered_bodies()?
                 || log.compact_index(state)?
                 || log.day_records.sync_next_file()?
-                || log.compact_segment(state)?)
+                || log.compact_segment(state)?
+                || log.check_ordered_bodies()?)
         })
     }
 

@@ -12,6 +12,7 @@ mod head_file;
 mod maintenance;
 mod manifest;
 mod old_stripes;
+mod orders;
 mod pruning;
 mod reader;
 mod recovery;

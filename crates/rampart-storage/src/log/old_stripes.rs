@@ -43,6 +43,7 @@ impl Log {
         let is_erased =
             |it: &&mut Entry| self.withheld.is_erased(&it.get_id()) && !it.is_control_record();
         entries.iter_mut().filter(is_erased).for_each(Entry::remove_body);
+        self.withheld.orders.get_policy().withhold_bodies(entries);
     }
 }
 

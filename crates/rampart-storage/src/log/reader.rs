@@ -74,10 +74,14 @@ impl LogReader {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError> {
-        let Some(entries) =
-            self.read_old_stripe(Position(1).max(*positions.start()), &positions)?
-        else {
-            return self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes);
+        let first = Position(1).max(*positions.start());
+        let Some(entries) = self.read_old_stripe(first, &positions)? else {
+        let (bytes, count) =
+            self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)?;
+        let (policy, federation_id) =
+            (self.get_body_policy(), self.log.segments.get_federation_id());
+        let bytes = policy.withhold_encoded_bodies(federation_id, first..=first + count - 1, bytes);
+return         Ok((bytes.map_err(|error| StoreError::Io(format!("stored {error}")))?, count));
         };
         let mut bytes = Vec::new();
         let entries = limit_entries(entries.into_iter(), max_bytes);
@@ -191,8 +195,9 @@ impl LogReader {
         let positions = self.get_first_position()..=log_size.min(tip.get_log_size());
         self.log.read_tree(&tip, |tree| {
             for position in self.log.ids.find_candidates(id, positions)? {
-                let entry = tree.read_entry(position)?;
+                let mut entry = tree.read_entry(position)?;
                 if entry.get_id() == *id {
+                    self.get_body_policy().withhold_bodies(std::slice::from_mut(&mut entry));
                     return Ok(Some((entry, tree.prove_inclusion(position, log_size)?)));
                 }
             }

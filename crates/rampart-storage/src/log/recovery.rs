@@ -193,7 +193,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
         segments,
         day_ends: manifest.day_ends.clone().into(),
         day_records: DayRecords::new(disk.clone()),
-        withheld: super::withheld::WithheldBodies::open(disk.clone())?,
+        withheld: super::withheld::WithheldBodies::open(disk.clone(), options.is_writable)?,
         served_tip: tip.clone().into(),
         flush_queue: FlushQueue::new(tip, compactor),
         failure: Default::default(),

@@ -20,8 +20,8 @@ use rampart_core::ledger::{
     RETAINED_SEGMENT_COUNT, StoreError,
 };
 use rampart_types::{
-    AccountKey, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent, Epoch,
-    EventId, Position,
+    AccountKey, BodyPolicy, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent,
+    Epoch, EventId, Position,
 };
 use std::ops::{Range, RangeInclusive};
 use std::{collections::BTreeMap, sync::Arc};
@@ -106,6 +106,11 @@ impl LogStore {
 
     pub fn create_maintenance(&self) -> LogMaintenance {
         LogMaintenance(self.log.clone())
+    }
+
+    /// Returns the flag that each erasure sets for the write-ahead log.
+    pub(crate) fn get_wal_erasure_flag(&self) -> Arc<std::sync::atomic::AtomicBool> {
+        self.log.withheld.wal_erasure_flag.clone()
     }
 
     /// Returns the last intact state that this disk holds beyond the end of the log.
@@ -350,6 +355,22 @@ impl LedgerStore for LogStore {
 
     fn is_erased(&self, id: &EventId) -> bool {
         self.log.withheld.is_erased(id)
+    }
+
+    fn set_body_policy(&mut self, policy: BodyPolicy) -> Result<(), StoreError> {
+        self.log.guard_write(|| Ok(self.log.set_body_policy(policy, self.tip.head.is_some())?))
+    }
+
+    fn get_body_policy(&self) -> BodyPolicy {
+        self.log.withheld.orders.get_policy()
+    }
+
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError> {
+        self.log.read_tree(&self.tip, |tree| tree.prove_inclusion(position, log_size))
     }
 
     fn find_missing_body(&self, first_position: Position) -> Option<Position> {

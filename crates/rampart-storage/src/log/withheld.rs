@@ -3,15 +3,17 @@
 //! An erasure appends the entry's stub, which readers see at once because the last record of a
 //! position counts. A rewrite of the segment then drops the earlier record.
 
+use super::orders::OrderedBodies;
 use super::{Log, LogMaintenance};
 use crate::Disk;
 use crate::checksum::{read_sealed_file, write_sealed_file};
 use crate::error::{LogResult, ignore_corruption};
+use crate::segment::{Segment, list_stored_segments};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::StoreError;
-use rampart_types::{CommitIndex, Entry, EventId, Position};
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use rampart_types::{CommitIndex, Entry, ErasureTarget, EventId, Position};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
 const FILE_NAME: &str = "withheld";
@@ -27,6 +29,11 @@ pub(super) struct WithheldBodies {
     disk: Arc<dyn Disk>,
     /// Every write of entries holds the read lock, so no body is written after its erasure.
     erased_events: RwLock<ErasedEvents>,
+    /// See [`LogMaintenance::set_formerly_ordered_events`].
+    formerly_ordered_events: RwLock<Arc<HashSet<EventId>>>,
+    pub orders: OrderedBodies,
+    /// Tells the write-ahead log to discard the old contents of its files.
+    pub wal_erasure_flag: Arc<AtomicBool>,
     stubs: Mutex<StubTable>,
     /// The served commit at which damage has last cancelled a rewrite.
     cancelled_at: Mutex<Option<CommitIndex>>,
@@ -40,8 +47,11 @@ pub fn is_erasure_complete(disk: &dyn Disk, id: &EventId, position: Position) ->
 }
 
 impl WithheldBodies {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, is_writable: bool) -> io::Result<Self> {
         Ok(Self {
+            formerly_ordered_events: RwLock::default(),
+            orders: OrderedBodies::open(disk.clone(), is_writable)?,
+            wal_erasure_flag: Arc::default(),
             stubs: Mutex::new(read_sealed_file(&*disk, FILE_NAME)?.unwrap_or_default()),
             disk,
             erased_events: RwLock::default(),
@@ -52,6 +62,21 @@ impl WithheldBodies {
 
     pub fn is_erased(&self, id: &EventId) -> bool {
         self.erased_events.read().contains_key(id)
+            || self.formerly_ordered_events.read().contains(id)
+    }
+
+    pub fn set_formerly_ordered_events(&self, ids: HashSet<EventId>) {
+        *self.formerly_ordered_events.write() = Arc::new(ids);
+    }
+
+    /// Runs `operation` while no entries are being written.
+    pub fn block_writes(&self, operation: impl FnOnce()) {
+        let _guard = self.erased_events.write();
+        operation()
+    }
+
+    pub fn request_wal_erasure(&self) {
+        self.wal_erasure_flag.store(true, Ordering::SeqCst);
     }
 
     pub fn get_revision(&self) -> u64 {
@@ -92,21 +117,29 @@ impl WithheldBodies {
         Ok(())
     }
 
-    /// Calls `write` with `entries`, of which the erased ones are stubs.
+    /// Calls `write` with `entries`, of which the erased ones and the targets of enacted orders are stubs.
     pub fn write_without_erased_bodies<T>(
         &self,
         entries: &[Entry],
         write: impl FnOnce(&[Entry]) -> io::Result<T>,
     ) -> io::Result<T> {
         let erased_events = self.erased_events.read();
-        let is_erased = |entry: &Entry| erased_events.contains_key(&entry.get_id());
-        if erased_events.is_empty() || !entries.iter().any(is_erased) {
+        let (former_ids, enacted) =
+            (self.formerly_ordered_events.read().clone(), self.orders.get_policy().enacted);
+        let is_final = |entry: &Entry| enacted.find_entry_order(entry).is_some();
+        let is_erased = |entry: &Entry| {
+            let id = entry.get_id();
+            erased_events.contains_key(&id) || former_ids.contains(&id) || is_final(entry)
+        };
+        if erased_events.is_empty() && former_ids.is_empty() && enacted.is_empty()
+            || !entries.iter().any(is_erased)
+        {
             return write(entries);
         }
         let (mut entries, mut positions) = (entries.to_vec(), Vec::new());
         for entry in entries.iter_mut().filter(|it| is_erased(it) && !it.is_control_record()) {
             entry.remove_body();
-            positions.push(entry.position);
+            positions.extend((!is_final(entry)).then_some(entry.position));
         }
         self.set_bodies_missing(&positions, true)?;
         write(&entries)
@@ -123,6 +156,9 @@ impl LogMaintenance {
             withheld.update_stubs(|stubs| {
                 stubs.values_mut().for_each(|it| _ = it.take_if(|id| !events.contains_key(id)))
             })?;
+            if events.keys().any(|id| !erased_events.contains_key(id)) {
+                withheld.request_wal_erasure();
+            }
             *erased_events = events;
             drop(erased_events);
             log.append_erased_stubs().map(drop)
@@ -133,7 +169,7 @@ impl LogMaintenance {
 impl Log {
     /// Appends the stub of each served entry whose erasure is incomplete, and returns those erasures.
     /// A damaged entry waits for its repair, and one before the log for the backfill.
-    pub(super) fn append_erased_stubs(&self) -> LogResult<Vec<(EventId, Position)>> {
+    pub(super) fn append_erased_stubs(&self) -> LogResult<Vec<ErasureTarget>> {
         let (withheld, log_size) = (&self.withheld, self.get_served_tip().get_log_size());
         let mut candidates = withheld.erased_events.read().clone();
         let (stubs, stored_positions) =
@@ -154,40 +190,112 @@ impl Log {
                 withheld.write_without_erased_bodies(&entries, append)?;
                 withheld.increment_revision();
             }
-            erasures.push((id, position));
+            erasures.push(ErasureTarget { position, id });
         }
         Ok(erasures)
     }
 
     /// Rewrites one segment that may have erased bodies, and returns whether there was one.
     pub(super) fn remove_erased_bodies(&self) -> LogResult<bool> {
-        let (mut erasures, tip) = (self.append_erased_stubs()?, self.get_served_tip());
-        let mut cancelled_at = self.withheld.cancelled_at.lock();
-        if erasures.is_empty() || *cancelled_at == Some(tip.get_commit_index()) {
+        let Some(targets) = self.remove_bodies(&self.append_erased_stubs()?)? else {
             return Ok(false);
+        };
+        let rows = targets.into_iter().map(|target| (target.position, Some(target.id)));
+        self.withheld.update_stubs(|stubs| stubs.extend(rows))?;
+        Ok(true)
+    }
+
+    /// Opens the segment that may have `position`. It is one of the log, or else of the older `files`
+    /// that an installation has left for the backfill.
+    pub(super) fn open_stored_segment(
+        &self,
+        position: Position,
+        files: &BTreeSet<Position>,
+    ) -> io::Result<Option<Arc<Segment>>> {
+        match position >= self.segments.get_first_position() {
+            true => Ok(Some(self.segments.find_segment(position)?.0)),
+            false => files
+                .range(..=position)
+                .next_back()
+                .map(|it| self.segments.open_segment(*it))
+                .transpose(),
+        }
+    }
+
+    /// Removes the bodies of those of the erased `targets` that one segment has, and returns the
+    /// targets that need no more work, if any.
+    pub(super) fn remove_bodies(
+        &self,
+        targets: &[ErasureTarget],
+    ) -> LogResult<Option<Vec<ErasureTarget>>> {
+        let (tip, mut cancelled_at) = (self.get_served_tip(), self.withheld.cancelled_at.lock());
+        if targets.is_empty() || *cancelled_at == Some(tip.get_commit_index()) {
+            return Ok(None);
+        }
+        let files = list_stored_segments(&self.disk.list_files()?);
+        let (first_position, mut groups) =
+            (self.segments.get_first_position(), BTreeMap::<_, Vec<_>>::new());
+        for target in targets.iter().filter(|it| it.position <= tip.get_log_size()) {
+            let segment_start = match target.position >= first_position {
+                true => Some(self.segments.find_bounds(target.position)?.0),
+                false => files.range(..=target.position).next_back().copied(),
+            };
+            groups.entry(segment_start).or_default().push(*target);
         }
         let damaged_ranges = self.segments.list_damaged_ranges();
-        for (_, position) in erasures.clone() {
-            let (segment, last_position) = self.segments.find_segment(position)?;
-            let positions = segment.get_first_position()..=last_position.min(tip.get_log_size());
-            if damaged_ranges.iter().any(|range| positions.contains(range.start())) {
-                continue;
+        for (segment_start, targets) in groups {
+            let Some(segment_start) = segment_start else { return Ok(Some(targets)) };
+            let is_in_log = segment_start >= first_position;
+            if is_in_log {
+                let last_position = self.segments.find_bounds(segment_start)?.1;
+                let positions = segment_start..=last_position.min(tip.get_log_size());
+                // The read starts the repair of any damage, whose record a rewrite could drop.
+                if damaged_ranges.iter().any(|range| positions.contains(range.start()))
+                    || ignore_corruption(self.segments.visit_entries(positions, |_| {}))?.is_none()
+                {
+                    continue;
+                }
             }
-            // The read starts the repair of any damage, whose record a rewrite could drop.
-            let is_intact =
-                ignore_corruption(self.segments.visit_entries(positions.clone(), |_| {}))?;
-            if is_intact.is_some() && segment.rewrite_file(None, |_, _| true, true)? {
-                segment.flush_tables()?;
-                erasures.retain(|(_, position)| positions.contains(position));
-                erasures
-                    .iter()
-                    .try_for_each(|(_, position)| self.erase_filter_columns(*position))?;
-                let rows = erasures.into_iter().map(|(id, position)| (position, Some(id)));
-                self.withheld.update_stubs(|stubs| stubs.extend(rows))?;
-                return Ok(true);
+            if self.rewrite_without_bodies(
+                &*self.segments.open_segment(segment_start)?,
+                &targets,
+                is_in_log,
+            )? {
+                return Ok(Some(targets));
             }
-            *cancelled_at = is_intact.map(|()| tip.get_commit_index());
+            *cancelled_at = Some(tip.get_commit_index());
         }
-        Ok(false)
+        Ok(None)
+    }
+
+    /// Returns `false` if damage has cancelled the rewrite of a segment that `is_in_log`.
+    fn rewrite_without_bodies(
+        &self,
+        segment: &Segment,
+        targets: &[ErasureTarget],
+        is_in_log: bool,
+    ) -> LogResult<bool> {
+        let mut positions = Vec::new();
+        for ErasureTarget { position, id } in targets.iter().copied() {
+            let entry = self.segments.read_old_entries(segment, position..=position, 1)?.pop();
+            let Some(entry) =
+                entry.filter(|it| ErasureTarget::from_entry(it).is_some_and(|it| it.id == id))
+            else {
+                continue;
+            };
+            let stubs = [entry.to_stub()];
+            segment.append_records(&stubs, &Entry::compute_leaf_hashes(&stubs), None, position)?;
+            positions.push(position);
+        }
+        if !positions.is_empty() {
+            if !segment.rewrite_file(None, |_, _| true, is_in_log)? {
+                return Ok(false);
+            }
+            segment.flush_tables()?;
+        }
+        for position in positions {
+            self.erase_filter_columns(segment.get_first_position(), position)?;
+        }
+        Ok(true)
     }
 }

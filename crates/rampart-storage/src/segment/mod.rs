@@ -143,6 +143,10 @@ impl SegmentSet {
         }
     }
 
+    pub fn get_federation_id(&self) -> &FederationId {
+        &self.federation_id
+    }
+
     pub fn list_first_positions(&self) -> Vec<Position> {
         self.first_positions.read().clone()
     }

@@ -13,6 +13,7 @@ use group::{GroupHeader, encode_group, encode_marker};
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::{WalContents, WalRecord, WalWrite};
 use rampart_types::{Epoch, Round};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{borrow::Cow, collections::VecDeque, io, sync::Arc};
 
 const FILE_PREFIX: &str = "wal-";
@@ -40,6 +41,10 @@ pub struct Wal {
     /// The leading records of the next group.
     appended_records: Vec<WalRecord>,
     failure: Option<StoreError>,
+    /// The log sets it after an erasure, whose body any file may still hold (E5).
+    pub(crate) erasure_flag: Arc<AtomicBool>,
+    /// The file of a segment that starts before this group is truncated instead of recycled.
+    first_clean_sequence: u64,
 }
 
 struct Segment {
@@ -118,9 +123,17 @@ impl Wal {
         let Some(prune_round) = prune_round else {
             return self.write_group(records, is_incomplete);
         };
+        if self.erasure_flag.swap(false, Ordering::SeqCst) {
+            self.first_clean_sequence = self.next_sequence;
+            for file_index in std::mem::take(&mut self.recycled_files) {
+                self.truncate_file(file_index)?;
+            }
+        }
         let is_prunable = |segment: &mut Segment| segment.max_round <= prune_round;
         let pruned_files: Vec<_> = std::iter::from_fn(|| self.segments.pop_front_if(is_prunable))
-            .map(|segment| segment.file_index)
+            .map(|segment| {
+                (segment.file_index, segment.first_sequence >= self.first_clean_sequence)
+            })
             .collect();
         let file_index = match self.recycled_files.pop().or_else(|| self.empty_files.pop()) {
             Some(file_index) => file_index,
@@ -128,15 +141,20 @@ impl Wal {
         };
         self.start_segment(file_index, !pruned_files.is_empty())?;
         self.write_group(records, is_incomplete)?;
-        for file_index in pruned_files {
-            if self.recycled_files.len() < MAX_RECYCLED_FILE_COUNT {
+        for (file_index, is_clean) in pruned_files {
+            if is_clean && self.recycled_files.len() < MAX_RECYCLED_FILE_COUNT {
                 self.recycled_files.push(file_index);
             } else {
-                self.disk.create_file(&format_file_name(file_index))?;
-                self.empty_files.push(file_index);
+                self.truncate_file(file_index)?;
             }
         }
         self.shrink_files()
+    }
+
+    fn truncate_file(&mut self, file_index: u32) -> io::Result<()> {
+        self.disk.create_file(&format_file_name(file_index))?;
+        self.empty_files.push(file_index);
+        Ok(())
     }
 
     /// Truncates the files that a pruned burst has left long. That removes only pruned groups.

@@ -87,6 +87,8 @@ impl Wal {
             buffer: Vec::new(),
             appended_records: Vec::new(),
             failure: None,
+            erasure_flag: Arc::default(),
+            first_clean_sequence: 0,
         };
         match intact_groups.last() {
             Some(group) if is_incomplete == last.is_incomplete => {

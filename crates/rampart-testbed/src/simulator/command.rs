@@ -37,6 +37,9 @@ pub struct SimulateArguments {
     /// Draws small segments, which every server prunes as early as it may.
     #[arg(long, conflicts_with = "small_segments")]
     pruning: bool,
+    /// Draws an erasure policy, and adds orders to the load.
+    #[arg(long)]
+    orders: bool,
     /// Add, remove and replace members and rotate keys during each run
     #[arg(long, conflicts_with_all = ["sustained", "control_events", "switches"])]
     member_changes: bool,
@@ -101,6 +104,9 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         }
         if arguments.control_events {
             scenario = scenario.with_control_events();
+        }
+        if arguments.orders {
+            scenario = scenario.with_orders();
         }
         scenario.planted_bug = arguments.planted_bug;
         tracing::info!("{scenario:#?}");

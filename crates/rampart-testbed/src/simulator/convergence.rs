@@ -106,6 +106,7 @@ impl Simulation {
                     unmet_goal => unmet_goal,
                 };
             let started_at = if unmet_goal.is_some() { healed_at } else { sealed_at };
+            unmet_goal = unmet_goal.or_else(|| self.find_unmet_erasure(servers));
             unmet_goal = unmet_goal.or_else(|| self.find_unsealed_segment(servers, segment_count));
             if unmet_goal.is_none() {
                 unmet_goal = self.find_unrestored_history(servers, sealed_size)?;

@@ -62,7 +62,7 @@ pub struct Keys {
     /// The servers' identity keys, if they are real.
     pub identity_signers: Vec<AccountSigner>,
     model: Option<ModelKeys>,
-    /// The founders' keys. Empty in the model scheme, unless members change.
+    /// The founders' keys. Empty in the model scheme, unless members change or enact orders.
     pub secrets: Arc<[ServerSecrets]>,
     /// The member ID of each server, also of those that are no founders.
     pub member_ids: Arc<[MemberId]>,
@@ -101,24 +101,26 @@ impl Keys {
             coin_key: Default::default(),
         };
         let founder_count = scenario.get_founder_count();
-        let (genesis, secrets) =
-            if scenario.uses_real_cryptography || scenario.member_changes.is_some() {
-                deal_federation(founder_count, scenario.parameters.clone(), None, random)
-            } else {
-                let servers =
-                    scenario.committee.iter().map(|index| create_member(random, index)).collect();
-                let parameters = scenario.parameters.to_map();
-                (
-                    Genesis {
-                        version: GENESIS_VERSION,
-                        parameters,
-                        servers,
-                        coin_public_key: Default::default(),
-                        accounts: None,
-                    },
-                    Vec::new(),
-                )
-            };
+        let (genesis, secrets) = if scenario.uses_real_cryptography
+            || scenario.member_changes.is_some()
+            || !scenario.parameters.erasure_keys.is_empty()
+        {
+            deal_federation(founder_count, scenario.parameters.clone(), None, random)
+        } else {
+            let servers =
+                scenario.committee.iter().map(|index| create_member(random, index)).collect();
+            let parameters = scenario.parameters.to_map();
+            (
+                Genesis {
+                    version: GENESIS_VERSION,
+                    parameters,
+                    servers,
+                    coin_public_key: Default::default(),
+                    accounts: None,
+                },
+                Vec::new(),
+            )
+        };
         let federation = create_federation(genesis);
         let model = (!scenario.uses_real_cryptography).then(|| {
             let mut model = ModelKeys::new(federation.clone(), random.random());

@@ -21,6 +21,7 @@ mod machines;
 mod member_changes;
 mod model_crypto;
 mod network;
+mod orders;
 mod phases;
 mod processor;
 mod progress;

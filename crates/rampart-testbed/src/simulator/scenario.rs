@@ -144,6 +144,8 @@ pub struct Scenario {
     pub load: Load,
     /// See [`Self::with_control_events`].
     pub control_events_per_second: f64,
+    /// See [`Self::with_orders`].
+    pub orders_per_second: f64,
     /// See [`Self::with_switches`].
     pub switch_count: u32,
     /// See [`Self::with_member_changes`]. Without it, every server of `committee` is a founder.
@@ -237,6 +239,7 @@ impl Scenario {
                 burst_factor: 1.0,
             },
             control_events_per_second: 0.0,
+            orders_per_second: 0.0,
             switch_count: 0,
             member_changes: None,
             faults: Vec::new(),

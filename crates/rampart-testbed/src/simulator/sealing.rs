@@ -7,7 +7,7 @@ use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::sealing::ShardStore;
 use rampart_storage::{DirectoryStore, LogReader};
 use rampart_types::fragments::VerifiedFragments;
-use rampart_types::{Entry, Position, Record, ServerIndex, ServerSet};
+use rampart_types::{Entry, Seal, ServerIndex, ServerSet};
 use std::{ops::Range, sync::Arc};
 
 /// The largest segments that the simulated storage does not scale down.
@@ -42,28 +42,33 @@ impl Scenario {
 }
 
 impl Simulation {
-    /// Lets a running server submit the `seal` record that its certified state lacks. A liar
+    /// Lets a running server submit the `seal` records that its certified state lacks. A liar
     /// attests to another table.
     pub(super) fn submit_seal_record(&mut self, server: ServerIndex) {
         let member_id = self.keys.member_ids[server.as_usize()];
         let view =
             self.get_view(server).filter(|it| it.consensus.admission != Admission::Unavailable);
-        let record = view.and_then(|view| {
-            let (number, mut seal) = view.ledger.sealing.attested_seal?;
+        let Some(view) = view else { return };
+        let find_record = |(number, mut seal): (_, Seal)| {
             seal.table_digest.0[0] ^= u8::from(self.scenario.liars.contains_key(&server));
             let state = view.control_state.as_ref()?;
             let member = state.get_configuration().members.iter().find(|it| it.id == member_id)?;
-            state.find_missing_seal_record(&member.identity_key, (number, seal))
-        });
-        let Some(record) = record else { return };
+            Some((
+                seal.segment_index,
+                state.find_missing_seal_record(&member.identity_key, (number, seal))?,
+            ))
+        };
+        let records: Vec<_> =
+            view.ledger.sealing.iter_attested_seals().filter_map(find_record).collect();
         let (now, interval) = (self.get_time(), self.scenario.consensus_config.round_interval);
-        let retry = &mut self.get_process(server).view.seal_retry;
-        if retry.as_ref().is_none_or(|(time, other): &(_, Record)| *time <= now || *other != record)
-        {
-            *retry = Some((now + interval * RETRY_ROUND_COUNT, record.clone()));
-            // Like the server, this skips admission, and relies on the retry.
-            let events = self.sign_record(server, &record).into_iter().collect();
-            self.push_consensus_input(server, ConsensusInput::Submit(events));
+        for (index, record) in records {
+            let retries = &mut self.get_process(server).view.seal_retries;
+            if retries.get(&index).is_none_or(|(time, other)| *time <= now || *other != record) {
+                retries.insert(index, (now + interval * RETRY_ROUND_COUNT, record.clone()));
+                // Like the server, this skips admission, and relies on the retry.
+                let events = self.sign_record(server, &record).into_iter().collect();
+                self.push_consensus_input(server, ConsensusInput::Submit(events));
+            }
         }
     }
 
@@ -101,14 +106,19 @@ impl Simulation {
 
     /// Returns whether the shards of `servers` decode to the entries of a segment.
     pub fn decode_segment(&self, servers: ServerSet, segment_index: u64) -> bool {
-        let entries =
-            &self.checker.get_entries()[self.list_segments()[segment_index as usize].clone()];
+        let mut entries = self.checker.get_entries()
+            [self.list_segments()[segment_index as usize].clone()]
+        .to_vec();
+        let policy = self.checker.get_control_state().get_body_policy();
+        policy.drop_bodies(&mut entries);
+        let generation =
+            policy.find_generation(entries[0].position..=entries[entries.len() - 1].position);
         let stripes: Vec<_> =
             entries.chunks(self.scenario.parameters.stripe_entry_count as usize).collect();
         let mut fragments: Vec<Option<VerifiedFragments>> = vec![None; stripes.len()];
         let read_shard = |server| {
             let store = self.get_shard_store(server);
-            let table = store.read_table(segment_index, Position(0)).ok()??;
+            let table = store.read_table(segment_index, generation).ok()??;
             store.open_shard(&table).ok()??.read_stripes(0..table.table.rows.len()).ok()
         };
         for shard in servers.iter().filter_map(read_shard) {

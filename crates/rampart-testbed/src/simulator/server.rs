@@ -101,7 +101,7 @@ pub struct ProcessView {
     /// When the server next submits its automatic record, and which one it submitted last.
     pub record_retry: Option<(Duration, rampart_types::Record)>,
     /// The same for its `seal` record.
-    pub seal_retry: Option<(Duration, rampart_types::Record)>,
+    pub seal_retries: std::collections::BTreeMap<u64, (Duration, rampart_types::Record)>,
     /// The answers to reads of pruned stripes.
     pub stripes: std::collections::BTreeMap<
         Position,

@@ -187,6 +187,22 @@ impl LedgerStore for LogPrefix {
         self.own_store.is_erased(id)
     }
 
+    fn set_body_policy(&mut self, policy: rampart_types::BodyPolicy) -> Result<(), StoreError> {
+        self.own_store.set_body_policy(policy)
+    }
+
+    fn get_body_policy(&self) -> rampart_types::BodyPolicy {
+        self.own_store.get_body_policy()
+    }
+
+    fn prove_inclusion(
+        &self,
+        position: Position,
+        log_size: Position,
+    ) -> Result<Vec<Digest>, StoreError> {
+        self.log.lock().storage.log_store.prove_inclusion(position, log_size)
+    }
+
     fn find_missing_body(&self, first_position: Position) -> Option<Position> {
         self.own_store.find_missing_body(first_position)
     }

@@ -57,6 +57,7 @@ pub enum Action {
     UpdateLinks(ServerIndex),
     SubmitNewEvent,
     SubmitControlEvent,
+    SubmitOrder,
     SubmitOwnRecords,
     Resubmit(VerifiedEvent),
     BeginFault(usize),
@@ -85,6 +86,7 @@ pub struct Simulation {
     pub(super) workload: Workload,
     /// Created for the first control event.
     pub(super) switch_load: Option<super::switches::SwitchLoad>,
+    pub(super) order_random: Option<rand_chacha::ChaCha8Rng>,
     pub(super) control_load: Option<super::control_load::ControlLoad>,
     pub(super) checker: Checker,
     pub(super) sent_messages: Option<Vec<SentMessage>>,
@@ -119,6 +121,7 @@ impl Simulation {
             workload: Workload::new(&scenario, create_random(seed, 5)),
             checker: Checker::new(&scenario, keys.clone()),
             control_load: None,
+            order_random: None,
             switch_load: None,
             sent_messages: None,
             is_healed: false,
@@ -134,6 +137,9 @@ impl Simulation {
         simulation.queue.push(Duration::ZERO, Action::SubmitNewEvent);
         if simulation.scenario.switch_count > 0 || simulation.scenario.has_small_segments() {
             simulation.start_switch_load();
+        }
+        if simulation.scenario.orders_per_second > 0.0 {
+            simulation.queue.push(Duration::ZERO, Action::SubmitOrder);
         }
         if simulation.scenario.control_events_per_second > 0.0 {
             simulation.queue.push(Duration::ZERO, Action::SubmitControlEvent);
@@ -226,6 +232,7 @@ impl Simulation {
             }
             Action::UpdateLinks(server) => self.update_links(server),
             Action::SubmitNewEvent => self.submit_new_event(),
+            Action::SubmitOrder => self.submit_random_order(),
             Action::SubmitControlEvent => self.submit_control_event(),
             Action::SubmitOwnRecords => {
                 if self.checker.epochs.iter().any(|epoch| epoch.0 > 0) {

@@ -90,6 +90,7 @@ fn valid_log_passes_and_a_flipped_bit_fails() {
     federation.commit_votes(3, 900);
     federation.finish_day();
     let expected = AuditReport {
+        erased_body_count: 0,
         dropped_body_count: 2,
         withheld_body_count: 0,
         first_position: Position(1),

@@ -1,7 +1,7 @@
 //! Local erasure, and liars that add or drop bodies in downloads and repairs (E2, E6).
 
 use crate::audit::run_audit;
-use crate::control::pass_proposal;
+use crate::control::{pass_proposal, sign_record};
 use crate::federation::{IMPORTED_ACCOUNT, REPLAY_WINDOW, TestFederation};
 use crate::repair::remove_files;
 use crate::serving::corrupt_event;
@@ -9,13 +9,17 @@ use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{LedgerMessage, Payload};
 use rampart_storage::{Disk, initialize_data_directory, is_erasure_complete};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Entry, EntryContent, Event, EventKind, Position, Signature};
+use rampart_types::crypto::AccountSigner;
+use rampart_types::{
+    Entry, EntryContent, ErasureTarget, Event, EventKind, Position, Record, Signature, encode,
+};
 use std::time::Duration;
 
 const ACCEPTED_BODY: [u8; 100] = [b'a'; 100];
 const REJECTED_BODY: [u8; 100] = [b'r'; 100];
 /// The position of [`ACCEPTED_BODY`]. [`REJECTED_BODY`] follows it.
 const POSITION: Position = Position(104);
+const POLICY_ACCOUNT: u64 = 101;
 
 pub fn sign_with_body(
     federation: &TestFederation,
@@ -345,7 +349,11 @@ fn a_power_loss_at_any_step_of_an_erasure_loses_no_entry_and_serves_no_body() {
 fn compute_seals_after_erasure(
     eraser_count: usize,
 ) -> (TestFederation, Vec<Option<rampart_types::Seal>>) {
-    let mut federation = TestFederation::start(4, 3);
+    let mut federation = TestFederation::start_with(4, 3, |parameters| {
+        parameters.erasure_keys =
+            vec![AccountSigner::for_test_account(POLICY_ACCOUNT).get_account_key()];
+        parameters.erasure_grace_days = Some(0);
+    });
     federation.commit_votes(1, POSITION.0 as usize - 1);
     let events = sign_events(&federation);
     federation.commit(&events);
@@ -380,11 +388,26 @@ fn servers_that_have_erased_a_body_encode_equal_fragments_and_store_it_in_no_fil
 }
 
 #[test]
-#[should_panic(expected = "known issue erase-01")]
 fn sealing_continues_after_all_servers_have_erased_a_body() {
     let (mut federation, seals) = compute_seals_after_erasure(4);
     federation.commit_votes(1, 10);
     let error = federation.network.get_process(0).status.sealing.error.clone();
-    assert!(seals[0].is_some() || error.unwrap().contains("position 104 is missing"));
-    assert!(seals.iter().all(Option::is_some), "known issue erase-01");
+    assert!(seals[0].is_none() && error.unwrap().contains("position 104 is missing"));
+    let targets = Vec::from_iter(ErasureTarget::from_entry(&federation.read_log(0)[103]));
+    let order = sign_with_body(
+        &federation,
+        POLICY_ACCOUNT,
+        EventKind::Control,
+        &encode(&Record::Order(targets.clone())),
+    );
+    let generation = federation
+        .commit(&[order, sign_record(&federation, 1, &Record::Enact(targets))])[1]
+        .position;
+    federation.network.run_for(Duration::from_secs(1));
+    let statuses =
+        [0, 1, 2, 3].map(|server| federation.network.get_process(server).status.sealing.clone());
+    assert_eq!(statuses[0].attested_generations[0].1.generation, generation);
+    assert!(statuses.iter().all(
+        |it| it.error.is_none() && it.attested_generations == statuses[0].attested_generations
+    ));
 }

@@ -18,6 +18,7 @@ mod lies;
 mod log_damage;
 mod lost_disks;
 mod members;
+mod orders;
 mod partial_batches;
 mod pruning;
 mod puppet;

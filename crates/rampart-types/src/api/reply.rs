@@ -1,6 +1,6 @@
 //! The bodies of successful replies. Each is sent inside a [`super::Labelled`].
 
-use super::{JsonEntry, Receipt};
+use super::{JsonEntry, OrderProof, Receipt};
 use crate::day_proof::DayProof;
 use crate::{AccountKey, Checkpoint, CommitCertificate, DayCertificate, Digest, EventId, Position};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,9 @@ pub struct InclusionReply {
     /// The latest certificate, if its log size is `log_size`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate: Option<CommitCertificate>,
+    /// The order for which `entry` is a stub, if the log of `log_size` has one (E2).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<Box<OrderProof>>,
 }
 
 /// The reply of `GET /v1/proofs/consistency`.

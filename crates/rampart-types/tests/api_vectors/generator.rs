@@ -10,6 +10,10 @@ type Mutation = (&'static str, &'static str, Value);
 
 /// Fixed, so that a change of a default does not change the published vectors.
 pub const PARAMETERS: Parameters = Parameters {
+    erasure_keys: Vec::new(),
+    erasure_threshold: None,
+    erasure_grace_days: None,
+    erasure_daily_target_limit: None,
     wave_length: 6,
     leader_slot_count: 2,
     gc_depth: 40,

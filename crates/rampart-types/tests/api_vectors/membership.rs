@@ -30,8 +30,54 @@ pub fn build_entry_vectors() -> Value {
     };
     json!({
         "receipts": (1..=6).map(|position| log.build_receipt(position)).collect::<Vec<_>>(),
+        "orders": build_order_vectors(),
         "stubs": log.list_events()[1..4].iter().map(describe_stub).collect::<Vec<_>>(),
     })
+}
+
+/// The log has two posts, and then an unapproved, an approved and an enacted order of the first.
+fn build_order_vectors() -> Value {
+    let mut log = TestLog::new(PARAMETERS, 1);
+    [b"first", b"other"]
+        .iter()
+        .for_each(|body| log.append_event(EventKind::Post, *body, Verdict::Accepted));
+    let targets = Vec::from_iter(ErasureTarget::from_entry(&log.entries[0]));
+    let (order, enactment) = (Record::Order(targets.clone()), Record::Enact(targets));
+    for (record, verdict) in
+        [(&order, Verdict::Accepted), (&order, Verdict::Approved), (&enactment, Verdict::Enacted)]
+    {
+        log.append_event(EventKind::Control, &encode(record), verdict);
+    }
+    let build_receipt = |position: u64, order_position| {
+        let Receipt { entry, proof, .. } = log.build_receipt(order_position);
+        let (stub, order) =
+            (log.entries[position as usize - 1].to_stub(), OrderProof { entry, proof });
+        Receipt { entry: (&stub).into(), order: Some(order.into()), ..log.build_receipt(position) }
+    };
+    let mut forged_receipt = build_receipt(1, 4);
+    forged_receipt.order.as_mut().unwrap().entry.verdict = Some(Verdict::Enacted);
+    json!({
+        "valid": [{ "name": "enacted order", "receipt": build_receipt(1, 5) }],
+        "invalid": [
+            { "name": "no order", "receipt": Receipt { order: None, ..build_receipt(1, 5) }, "reason": "withheld" },
+            { "name": "unapproved order", "receipt": build_receipt(1, 3), "reason": "order" },
+            { "name": "approved order", "receipt": build_receipt(1, 4), "reason": "withheld" },
+            { "name": "altered verdict of the order", "receipt": forged_receipt, "reason": "inclusion" },
+            { "name": "order of another entry", "receipt": build_receipt(2, 5), "reason": "order" },
+        ],
+    })
+}
+
+#[test]
+fn only_an_enacted_order_that_names_a_stub_makes_it_final() {
+    let vectors = &VECTORS[4]["orders"];
+    for vector in vectors["invalid"].as_array().unwrap() {
+        let error = verify_receipt(&create_verifier(), &vector["receipt"]).unwrap_err();
+        assert_eq!(error.get_reason(), vector["reason"], "{}: {error}", vector["name"]);
+    }
+    let verifier = create_verifier();
+    let stub = verify_receipt(&verifier, &vectors["valid"][0]["receipt"]).unwrap();
+    assert_eq!(verifier.get_body_policy().classify_body(&stub), BodyStatus::Erased);
 }
 
 /// Configuration 1 sets a parameter. Configuration 2 removes three founders, adds four members and

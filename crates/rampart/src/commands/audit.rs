@@ -95,6 +95,12 @@ pub fn run_audit(arguments: AuditArguments, output: Output) -> Result<()> {
         text +=
             &format!("\n  dropped       {} bodies of rejected events", report.dropped_body_count);
     }
+    if report.erased_body_count > 0 {
+        text += &format!(
+            "\n  erased        {} bodies that enacted orders name",
+            report.erased_body_count
+        );
+    }
     if report.withheld_body_count > 0 {
         text += &format!(
             "\n  withheld      {} bodies, which are erased here or not fetched yet",

@@ -8,6 +8,7 @@ mod connection;
 mod control_session;
 pub mod demo;
 pub mod erase;
+pub mod erasure;
 pub mod init_mirror;
 pub mod keygen;
 pub mod member;

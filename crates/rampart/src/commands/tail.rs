@@ -175,8 +175,11 @@ fn print_entries(
             )?;
         } else {
             cursor.iter().try_for_each(|cursor| write!(writer, "{cursor} "))?;
-            let suffix =
-                if body_status == Some(BodyStatus::Withheld) { ", body withheld" } else { "" };
+            let suffix = match body_status {
+                Some(BodyStatus::Withheld) => ", body withheld",
+                Some(BodyStatus::Erased) => ", body erased",
+                _ => "",
+            };
             write!(writer, "{}{suffix}", describe_entry(entry))?;
         }
         writeln!(writer)?;

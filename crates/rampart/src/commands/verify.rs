@@ -52,7 +52,13 @@ pub fn run_verify(arguments: &VerifyArguments, output: Output) -> Result<()> {
     );
     let result =
         serde_json::json!({ "is_valid": true, "entry": receipt.entry, "body_status": body_status });
-    output.print_result(&result, format!("Valid: {}", describe_entry(&entry)))
+    let order = receipt.order.filter(|_| body_status == BodyStatus::Erased);
+    let suffix =
+        order.map(|it| format!(", body erased by the order at position {}", it.entry.position));
+    output.print_result(
+        &result,
+        format!("Valid: {}{}", describe_entry(&entry), suffix.unwrap_or_default()),
+    )
 }
 
 /// Checks the receipt at `receipt_path` against the genesis file alone.

@@ -12,6 +12,7 @@ mod isolation;
 mod labels;
 mod limits;
 mod mock_server;
+mod orders;
 mod overload;
 mod quotas;
 mod reads;

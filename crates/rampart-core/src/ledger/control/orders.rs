@@ -55,7 +55,7 @@ fn compute_targets_digest(targets: &[ErasureTarget]) -> Digest {
 }
 
 impl OrderState {
-    pub(super) fn get_digest(&self) -> Digest {
+    pub(in crate::ledger) fn get_digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
             let approved_orders: Vec<_> = (self.approved_orders.iter())
                 .map(|(digest, order)| (digest, order.position, order.enactment_day))
@@ -63,6 +63,10 @@ impl OrderState {
             let parts = (self.enacted_digest, approved_orders, &self.votes, self.day_target_count);
             Digest::compute_blake3(&encode(&parts))
         })
+    }
+
+    pub fn count_enacted_targets(&self) -> usize {
+        self.enacted_targets.get_target_count()
     }
 
     /// Returns the number of targets of the orders that were approved on `day`.

@@ -4,6 +4,7 @@
 
 mod coin;
 mod dealer;
+mod enactor;
 mod holding;
 mod job;
 mod keyring;
@@ -69,6 +70,7 @@ pub(super) struct Membership {
     coins: Vec<Coin>,
     /// The change ID of the one outstanding job.
     job_change_id: Option<Digest>,
+    enactor: enactor::Enactor,
     records: RecordSender,
     next_records_at: Timestamp,
 }
@@ -89,6 +91,7 @@ impl Membership {
             dealer: None,
             coins: Vec::new(),
             job_change_id: None,
+            enactor: Default::default(),
             records: RecordSender::new(context.clone(), config.request_timeout, seed),
             next_records_at: Timestamp::ZERO,
             context,
@@ -302,7 +305,9 @@ impl Membership {
                 effects,
             );
         }
-        let has_step = self.candidate_secrets.is_some()
+        let (day, rank_delay) = (situation.log.get_head().day, self.request_timeout / 2);
+        let has_step = self.enactor.observe_state((state, day), own_id, rank_delay, effects.now)
+            || self.candidate_secrets.is_some()
             || state.get_key_generation().is_some()
             || !state.is_assignment_complete();
         if has_step && !situation.is_lagging && effects.check_deadline(self.next_records_at) {
@@ -418,6 +423,11 @@ impl Membership {
         {
             records.push((&coin.participant.secrets, record));
         }
+        let mut enactments = self.enactor.list_missing_records(effects.now).peekable();
+        let own_secrets = own_index.filter(|_| enactments.peek().is_some()).and_then(|index| {
+            keyring.find_secrets(&configuration.members[index.as_usize()].identity_key)
+        });
+        records.extend(enactments.filter_map(|record| Some((own_secrets.as_ref()?, record))));
         let members = situation.connected_peers & self.directory.get_members().collect_peers();
         self.records.send_records(
             keyring,

@@ -5,11 +5,12 @@ use super::canonical::{MissingBody, encode_canonical_entry};
 use crate::ledger::snapshot::{SnapshotBuilder, SnapshotManifest};
 use rampart_types::fragments::{FragmentSet, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{Entry, Parameters, Position, Seal, StripeRow, StripeTable};
+use rampart_types::{Digest, Entry, Parameters, Position, Seal, StripeRow, StripeTable};
 
 /// What a complete stripe adds to the stores, besides the snapshot's chunks.
 pub(super) struct EncodedStripe {
-    pub fragments: FragmentSet,
+    /// `None` in a draft.
+    pub fragments: Option<FragmentSet>,
     /// Set for the last stripe of a segment.
     pub segment: Option<(StoredTable, SnapshotManifest)>,
 }
@@ -25,6 +26,9 @@ pub(super) struct SegmentEncoder {
     /// The canonical entries of the incomplete stripe, and their tree.
     stripe: Vec<u8>,
     stripe_frontier: MerkleFrontier,
+    /// Whether an enacted order names the current segment, so that nobody needs its generation 0. Its
+    /// further rows then get no fragments, and need no bodies. The resealer encodes them (E5).
+    pub is_draft: bool,
 }
 
 impl SegmentEncoder {
@@ -37,12 +41,18 @@ impl SegmentEncoder {
             counted_bytes: 0,
             stripe: Vec::new(),
             stripe_frontier: MerkleFrontier::default(),
+            is_draft: false,
         }
     }
 
     /// Returns the position of the last added entry.
     pub fn get_log_size(&self) -> Position {
         self.get_stripe_end() - self.stripe_entry_count + self.stripe_frontier.get_size()
+    }
+
+    /// Returns the positions from the start of the current segment to the end of the next entry's stripe.
+    pub fn get_started_positions(&self) -> std::ops::RangeInclusive<Position> {
+        Position(self.snapshot.get_previous_frontier().get_size() + 1)..=self.get_stripe_end()
     }
 
     /// Returns the last position of the stripe of the next entry.
@@ -68,7 +78,9 @@ impl SegmentEncoder {
             if policy_number.replace(state.get_configuration().number) != policy_number {
                 policy = state.get_body_policy();
             }
-            encode_canonical_entry(entry, &policy, &mut self.stripe)?;
+            if !self.is_draft {
+                encode_canonical_entry(entry, &policy, &mut self.stripe)?;
+            }
             self.snapshot.add_entry(entry);
             self.counted_bytes += entry.count_segment_bytes();
             added_count += 1;
@@ -81,9 +93,12 @@ impl SegmentEncoder {
         // The next stripe probably has about the same size.
         let next_stripe = Vec::with_capacity(self.stripe.len() * 9 / 8);
         let stripe = std::mem::replace(&mut self.stripe, next_stripe);
-        let (fragment_root, fragments) = encode_stripe(&stripe, indexes);
+        let (fragment_root, fragments) =
+            (!self.is_draft).then(|| encode_stripe(&stripe, indexes)).unzip();
+        let (fragment_root, byte_count) =
+            fragment_root.map_or((Digest::default(), 0), |root| (root, stripe.len() as u32));
         let subtree_root = std::mem::take(&mut self.stripe_frontier).compute_root();
-        self.rows.push(StripeRow { subtree_root, fragment_root, byte_count: stripe.len() as u32 });
+        self.rows.push(StripeRow { subtree_root, fragment_root, byte_count });
         let segment = (self.counted_bytes >= self.segment_bytes).then(|| self.complete_segment());
         Ok(Some(EncodedStripe { fragments, segment }))
     }
@@ -93,7 +108,7 @@ impl SegmentEncoder {
         let table = StripeTable { previous_frontier, rows: std::mem::take(&mut self.rows) };
         let manifest =
             self.snapshot.complete_snapshot(table.compute_frontier(self.stripe_entry_count));
-        self.counted_bytes = 0;
+        (self.counted_bytes, self.is_draft) = (0, false);
         let seal = Seal {
             segment_index: manifest.segment_index,
             first_position: Position(table.previous_frontier.get_size()) + 1,

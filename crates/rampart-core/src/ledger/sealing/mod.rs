@@ -3,11 +3,15 @@
 
 mod canonical;
 mod encoder;
+mod generation;
+mod resealer;
+mod resealing_worker;
 mod sealer;
 mod shard_store;
 mod worker;
 
 pub(super) use canonical::encode_canonical_entry;
+pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
 pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
@@ -106,6 +110,25 @@ impl HistoryStores {
         let is_stored =
             (self.log.get_first_position() - 1..=self.log.get_log_size()).contains(&size);
         Ok(is_stored && self.log.read_root(size)? == frontier.compute_root())
+    }
+
+    /// Returns whether the synced log is known to have the segment of `stored`.
+    fn is_table_of_log(
+        &self,
+        StoredTable { seal, table }: &StoredTable,
+    ) -> Result<bool, StoreError> {
+        let entry_count = (seal.last_position + 1).0.saturating_sub(seal.first_position.0);
+        self.is_log_prefix(&table.compute_frontier(entry_count / table.rows.len() as u64))
+    }
+
+    /// Reads the snapshot of `seal` from the device, and returns whether it is complete.
+    fn has_intact_snapshot(&self, seal: &Seal) -> Result<bool, StoreError> {
+        match self.snapshots.read_manifest(seal.segment_index)? {
+            Some(manifest) if manifest.compute_digest() == seal.manifest_digest => {
+                Ok(self.snapshots.read_snapshot(manifest)?.is_some())
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Returns the snapshot of a segment if it is intact, and the stored log continues it.

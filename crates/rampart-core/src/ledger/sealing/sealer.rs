@@ -12,8 +12,8 @@ use rampart_types::{ConfigurationNumber, MemberId, Position, Seal, ServerSet};
 use std::{fmt, time::Duration};
 
 /// The wait after a failed step. It doubles until the encoding gets further than before.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+pub(super) const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// The retry delay from which a missing body of a sealed segment is taken to be erased everywhere.
 const MIN_BLOCKED_DELAY: Duration = Duration::from_secs(8);
 /// Encoding uses only idle CPU time until it has been behind the log for this long. A server whose
@@ -28,8 +28,17 @@ pub struct SealingStatus {
     /// The seal for which this member must submit a record, and the configuration whose fragments it
     /// has read back. See [`crate::ledger::control::ControlState::find_missing_seal_record`].
     pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+    /// The same for the segments that enacted orders have outdated (E5).
+    pub attested_generations: Vec<(ConfigurationNumber, Seal)>,
     /// Why sealing waits, until it has got further.
     pub error: Option<String>,
+}
+
+impl SealingStatus {
+    /// Iterates over all seals for which this member must submit a record.
+    pub fn iter_attested_seals(&self) -> impl Iterator<Item = (ConfigurationNumber, Seal)> {
+        self.attested_seal.iter().chain(&self.attested_generations).copied()
+    }
 }
 
 /// One step of the worker.
@@ -80,6 +89,9 @@ pub(in crate::ledger) struct Sealer {
     body_poll: Option<BodyPoll>,
     /// The position of the last body that has stopped a step.
     missing_position: Position,
+    revision: u64,
+    /// The number of enacted targets at the last poll.
+    enacted_count: usize,
 }
 
 impl Sealer {
@@ -98,11 +110,18 @@ impl Sealer {
             busy_since: None,
             body_poll: None,
             missing_position: Position(0),
+            revision: 0,
+            enacted_count: 0,
         }
     }
 
     pub fn get_status(&self) -> &SealingStatus {
         &self.status
+    }
+
+    /// Returns a number that grows with each stored table, and with each change of the recorded seals.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
     }
 
     /// Returns a sealed position whose body no peer has sent. Only a later snapshot lets the encoding continue.
@@ -126,6 +145,7 @@ impl Sealer {
         let has_new_seal =
             worker.attested_seal.is_some() && worker.attested_seal != self.status.attested_seal;
         self.status.attested_seal = worker.attested_seal;
+        self.revision = worker.revision;
         self.worker = Some(worker);
         match result {
             Ok(()) if has_new_seal || self.status.encoded_size > self.max_encoded_size => {
@@ -188,6 +208,11 @@ impl Sealer {
             return;
         };
         let Some(worker) = &self.worker else { return };
+        let enacted_count = control_state.get_orders().count_enacted_targets();
+        if std::mem::replace(&mut self.enacted_count, enacted_count) != enacted_count {
+            // The order may name the body for which the encoding waits.
+            self.retry_at = effects.now;
+        }
         let member_id = self.member_id.filter(|_| has_room_for_shard);
         let goal = Goal { control_state: control_state.clone(), member_id };
         if !worker.has_input() && !worker.is_transfer_due(&goal) {

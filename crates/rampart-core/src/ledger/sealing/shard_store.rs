@@ -8,7 +8,7 @@ use crate::ledger::{ObjectStore, ObjectWriter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::fragments::{FragmentSet, VerifiedFragments, compute_fragment_length};
 use rampart_types::{FRAGMENT_COUNT, Position, Seal, StripeRow, StripeTable, encode};
-use std::{io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, collections::BTreeSet, io, ops::Range, sync::Arc};
 
 const MAX_HEADER_BYTES: u64 = (size_of::<u32>() + FRAGMENT_COUNT * size_of::<u16>()) as u64;
 /// The size of the reads that verify a whole shard.
@@ -48,7 +48,41 @@ fn format_name(kind: &str, segment_index: u64, generation: Position) -> String {
     format!("{kind}-{segment_index}-{generation}")
 }
 
+/// Returns the generations of the objects of `kind` in `store`, by segment index.
+fn list_generations(
+    store: &dyn ObjectStore,
+    kind: &str,
+) -> io::Result<BTreeMap<u64, BTreeSet<Position>>> {
+    let (prefix, mut generations) = (format!("{kind}-"), BTreeMap::<_, BTreeSet<_>>::new());
+    let parse_name = |name: &String| {
+        let (index, generation) = name.strip_prefix(&prefix)?.split_once('-')?;
+        Some((index.parse().ok()?, Position(generation.parse().ok()?)))
+    };
+    for (index, generation) in store.list_objects(&prefix)?.iter().filter_map(parse_name) {
+        generations.entry(index).or_default().insert(generation);
+    }
+    Ok(generations)
+}
+
 impl ShardStore {
+    /// Returns the generations of the stored tables, by segment index.
+    pub fn list_table_generations(&self) -> io::Result<BTreeMap<u64, BTreeSet<Position>>> {
+        list_generations(&*self.tables, "table")
+    }
+
+    /// Returns the generations of the stored shards, by segment index.
+    pub fn list_shard_generations(&self) -> io::Result<BTreeMap<u64, BTreeSet<Position>>> {
+        list_generations(&*self.shards, "shard")
+    }
+
+    pub fn remove_table(&self, segment_index: u64, generation: Position) -> io::Result<()> {
+        self.tables.remove_object(&format_name("table", segment_index, generation))
+    }
+
+    pub fn remove_shard(&self, segment_index: u64, generation: Position) -> io::Result<()> {
+        self.shards.remove_object(&format_name("shard", segment_index, generation))
+    }
+
     /// Returns a table. Compare its seal with the certified one, because a resume may have voided it.
     pub fn read_table(
         &self,

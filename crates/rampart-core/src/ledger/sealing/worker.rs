@@ -2,12 +2,14 @@
 
 use super::canonical::MissingBody;
 use super::encoder::{EncodedStripe, SegmentEncoder};
-use super::{HistoryStores, ShardWriter, StoredTable};
+use super::{HistoryStores, ShardWriter};
 use crate::ledger::StoreError;
 use crate::ledger::control::ControlState;
 use crate::ledger::snapshot::{SnapshotBuilder, SnapshotList};
 use bytes::Bytes;
-use rampart_types::{ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal};
+use rampart_types::{
+    ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal, StripeRow,
+};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
@@ -15,7 +17,7 @@ pub const KEPT_SNAPSHOT_COUNT: u64 = 16;
 /// The limit on encoded segments that are not sealed. It bounds the snapshots while sealing stalls.
 const MAX_UNSEALED_COUNT: u64 = 16;
 /// The entry bytes that one step reads.
-const MAX_STEP_BYTES: usize = 4 << 20;
+pub(super) const MAX_STEP_BYTES: usize = 4 << 20;
 
 /// Why a step has failed.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +36,10 @@ pub(super) enum SealingError {
         "the shard, table or snapshot of segment {0} is damaged or outdated, and is computed again"
     )]
     Damaged(u64),
+    #[error(
+        "the generation of segment {0} without its erased bodies is not computed yet: a table, a stripe or a body is missing"
+    )]
+    NoGeneration(u64),
     #[error("no intact snapshot precedes the stored entries")]
     NoSnapshot,
     #[error("the certified seal of segment {0} differs from the one that this server has computed")]
@@ -73,6 +79,17 @@ struct Progress {
     output: Option<EncodedStripe>,
 }
 
+impl Progress {
+    /// Returns whether an enacted order has outdated what this segment's encoding has started.
+    fn is_outdated(&self, goal: &Goal) -> bool {
+        let state = &goal.control_state;
+        !self.encoder.is_draft
+            && state.get_orders().count_enacted_targets() > 0
+            && state.get_body_policy().find_generation(self.encoder.get_started_positions())
+                > Position(0)
+    }
+}
+
 /// Moves into each job and back, so at most one step runs at a time.
 pub(super) struct SealingWorker {
     federation: Arc<Federation>,
@@ -88,6 +105,8 @@ pub(super) struct SealingWorker {
     pub blocking_stubs: Vec<Entry>,
     /// The complete entries that peers have sent for such stubs. No file gets them (E6).
     pub fetched_entries: BTreeMap<Position, Entry>,
+    /// Grows with each stored table, and with each change of the recorded seals.
+    pub revision: u64,
 }
 
 impl SealingWorker {
@@ -101,6 +120,7 @@ impl SealingWorker {
             attested_seal: None,
             blocking_stubs: Vec::new(),
             fetched_entries: BTreeMap::new(),
+            revision: 0,
         }
     }
 
@@ -122,6 +142,7 @@ impl SealingWorker {
         };
         let snapshot = &progress.encoder.snapshot;
         progress.output.is_some()
+            || progress.is_outdated(goal)
             || !snapshot.new_chunks.is_empty()
             || !snapshot.new_seals.is_empty()
             || self.is_check_due(progress, goal)
@@ -184,6 +205,12 @@ impl SealingWorker {
         for seal in std::mem::take(&mut progress.encoder.snapshot.new_seals) {
             self.compare_seal(&seal)?;
             self.stores.log.record_seals(&[seal]);
+            self.revision += 1;
+        }
+        if progress.is_outdated(goal) {
+            // This discards the fragments of the erased body.
+            (progress.encoder.is_draft, progress.has_started_segment, progress.shard) =
+                (true, true, None);
         }
         if self.is_check_due(&progress, goal) {
             self.check_segment(goal)?;
@@ -220,12 +247,6 @@ impl SealingWorker {
         Ok(false)
     }
 
-    fn is_table_of_log(&self, stored: &StoredTable) -> Result<bool, StoreError> {
-        self.stores.is_log_prefix(
-            &stored.table.compute_frontier(self.federation.get_parameters().stripe_entry_count),
-        )
-    }
-
     /// Continues from the newest intact snapshot of this log, or else from genesis.
     fn restore_progress(&mut self) -> Result<Progress, SealingError> {
         let (snapshots, mut snapshot) = (&self.stores.snapshots, None);
@@ -240,7 +261,7 @@ impl SealingWorker {
                 break;
             }
         }
-        self.damaged_index = None;
+        (self.damaged_index, self.revision) = (None, self.revision + 1);
         if snapshot.is_none() && self.stores.log.get_first_position() > Position(1) {
             return Err(SealingError::NoSnapshot);
         }
@@ -265,7 +286,12 @@ impl SealingWorker {
         let Some(EncodedStripe { fragments, segment }) = progress.output.take() else {
             return Ok(());
         };
-        progress.shard.as_mut().map(|shard| shard.append_stripe(&fragments)).transpose()?;
+        progress
+            .shard
+            .as_mut()
+            .zip(fragments)
+            .map(|(shard, it)| shard.append_stripe(&it))
+            .transpose()?;
         let Some((table, manifest)) = segment else { return Ok(()) };
         if !self.stores.is_log_prefix(&manifest.frontier)? {
             return Err(SealingError::WrongRoot(manifest.segment_index));
@@ -274,6 +300,7 @@ impl SealingWorker {
         progress.has_started_segment = false;
         shards.write_table(&table)?;
         snapshots.write_manifest(&manifest)?;
+        self.revision += 1;
         let sealed_count = goal.get_sealed_count().min(manifest.segment_index + 1);
         Ok(snapshots.remove_snapshots(sealed_count.saturating_sub(KEPT_SNAPSHOT_COUNT))?)
     }
@@ -281,7 +308,11 @@ impl SealingWorker {
     /// Fails if this server has computed another seal for the same entries.
     fn compare_seal(&self, seal: &Seal) -> Result<(), SealingError> {
         match self.stores.shards.read_table(seal.segment_index, seal.generation)? {
-            Some(own) if own.seal != *seal && self.is_table_of_log(&own)? => {
+            Some(own)
+                if own.seal != *seal
+                    && own.table.rows.iter().all(StripeRow::is_encoded)
+                    && self.stores.is_table_of_log(&own)? =>
+            {
                 Err(SealingError::Mismatch(seal.segment_index))
             }
             _ => Ok(()),
@@ -293,7 +324,7 @@ impl SealingWorker {
         let (number, index) =
             (goal.control_state.get_configuration().number, goal.get_sealed_count());
         self.attested_seal = None;
-        let Some(seal) = self.verify_segment(index, goal.get_fragment_indexes())? else {
+        let Some(seal) = self.verify_segment(index, goal)? else {
             self.damaged_index = Some(index);
             return Err(SealingError::Damaged(index));
         };
@@ -302,18 +333,16 @@ impl SealingWorker {
         Ok(())
     }
 
-    fn verify_segment(
-        &self,
-        index: u64,
-        fragment_indexes: &[u16],
-    ) -> Result<Option<Seal>, SealingError> {
-        let HistoryStores { snapshots, shards, .. } = &self.stores;
+    /// An outdated generation needs no shard, because no record counts for it.
+    fn verify_segment(&self, index: u64, goal: &Goal) -> Result<Option<Seal>, SealingError> {
+        let (shards, seals) = (&self.stores.shards, goal.control_state.get_seals());
         if let Some(stored) = shards.read_table(index, Position(0))?
-            && self.is_table_of_log(&stored)?
-            && let Some(manifest) = snapshots.read_manifest(index)?
-            && manifest.compute_digest() == stored.seal.manifest_digest
-            && snapshots.read_snapshot(manifest)?.is_some()
-            && shards.has_intact_shard(&stored, fragment_indexes)?
+            && self.stores.is_table_of_log(&stored)?
+            && self.stores.has_intact_snapshot(&stored.seal)?
+            && (seals
+                .find_generation(stored.seal.first_position..=stored.seal.last_position)
+                .is_some()
+                || shards.has_intact_shard(&stored, goal.get_fragment_indexes())?)
         {
             return Ok(Some(stored.seal));
         }

@@ -7,7 +7,9 @@ use crate::ledger::StoreError;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, ignore_read_error};
 use crate::link::Backoff;
-use rampart_types::{Entry, FederationId, Position, ServerIndex, ServerSet};
+use rampart_types::{
+    Entry, ErasureOrder, ErasureTarget, FederationId, OrderStage, Position, ServerIndex, ServerSet,
+};
 use std::{collections::BTreeMap, time::Duration};
 
 /// One poll for stored stubs covers this many positions, because a reply has all entries between them.
@@ -99,15 +101,25 @@ pub(super) struct ChunkCompletion {
 }
 
 impl ChunkCompletion {
-    /// Returns `None` if the verified `entries` from `sender` can be stored as they are.
+    /// Returns `None` if the verified `entries` from `sender` can be stored as they are. No peer has
+    /// the bodies of enacted `orders`, and no upstream server sends those of approved ones.
     pub fn start(
         log: &Log,
-        entries: &[Entry],
+        (entries, orders): (&[Entry], &[ErasureOrder]),
         sender: ServerIndex,
         sources: &Sources,
     ) -> Option<Self> {
         let policy = log.get_body_policy();
-        let is_missing = |it: &&Entry| policy.is_withheld(it) && !log.store.is_erased(&it.get_id());
+        let is_ordered = |target: ErasureTarget| {
+            let mut orders =
+                orders.iter().filter(|it| it.stage == OrderStage::Enacted || sources.is_mirror());
+            orders.any(|order| order.targets.binary_search(&target).is_ok())
+        };
+        let is_missing = |it: &&Entry| {
+            policy.is_withheld(it)
+                && !log.store.is_erased(&it.get_id())
+                && !ErasureTarget::from_entry(it).is_some_and(is_ordered)
+        };
         let stubs: Vec<_> = entries.iter().filter(is_missing).cloned().collect();
         (!stubs.is_empty()).then(|| {
             let senders = ServerSet::from_iter([sender]);

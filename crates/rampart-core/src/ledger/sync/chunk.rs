@@ -5,8 +5,8 @@ use crate::protocol::{LogChunk, MAX_CHUNK_BYTES, Payload, PositionRange, PrefixP
 use rampart_types::crypto::QuorumError;
 use rampart_types::merkle::{self, MerkleFrontier};
 use rampart_types::{
-    CertifiedState, CommitCertificate, CommitIndex, Digest, Entry, EntryError, FederationId,
-    MAX_EVENT_BYTES, Position, ServerIndex,
+    CertifiedState, CommitCertificate, CommitIndex, Digest, Entry, EntryError, ErasureOrder,
+    FederationId, MAX_EVENT_BYTES, Position, ServerIndex,
 };
 use std::collections::VecDeque;
 
@@ -110,6 +110,8 @@ pub(in crate::ledger) struct DecodedChunk {
     pub state: CertifiedState,
     /// `false` after [`CertificateCheck::Deferred`].
     pub has_verified_state: bool,
+    /// The verified orders that the sender has appended.
+    pub orders: Vec<ErasureOrder>,
     consistency_proof: Vec<Digest>,
     /// The level and root of the perfect subtrees that cover the entries, in order.
     subtrees: Vec<(u32, Digest)>,
@@ -124,7 +126,7 @@ impl ChunkJob {
             accepts_retired_keys: true,
         });
         let context = &Context { verifier, ..context.clone() };
-        let Self { sender, range, chunk, is_anchored, certificate_check, .. } = self;
+        let Self { sender, range, chunk, chain, is_anchored, certificate_check } = self;
         let result =
             decode_entries(&context.federation.id, range, &chunk.entries).and_then(|entries| {
                 match is_anchored {
@@ -135,7 +137,11 @@ impl ChunkJob {
                     false => verify_state(context, &chunk.state, chunk.epoch_proof.as_ref())?,
                 }
                 let leaf_hashes = Entry::compute_leaf_hashes(&entries);
+                let verify_orders = |it: Box<_>| {
+                    super::order_proofs::verify_orders(&context.federation, &chain, *it)
+                };
                 Ok(Box::new(DecodedChunk {
+                    orders: chunk.orders.map(verify_orders).unwrap_or_default(),
                     subtrees: compute_subtrees(range.first.0 - 1, &leaf_hashes),
                     leaf_hashes,
                     entries,

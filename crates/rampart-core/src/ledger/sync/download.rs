@@ -307,13 +307,13 @@ impl Download {
         let mut last_state = None;
         for slot in std::mem::replace(&mut self.slots, later_slots).into_values() {
             let Stage::Decoded { sender, chunk } = slot.stage else { continue };
-            let DecodedChunk { entries, leaf_hashes, byte_count, state, .. } = *chunk;
+            let DecodedChunk { entries, leaf_hashes, byte_count, state, orders, .. } = *chunk;
             effects.counters.downloaded_entry_count += entries.len() as u64;
             effects.counters.downloaded_bytes += byte_count as u64;
             let entry_bytes = byte_count.div_ceil(entries.len());
             self.mean_entry_bytes =
                 Some(self.mean_entry_bytes.unwrap_or(entry_bytes).midpoint(entry_bytes));
-            let completion = ChunkCompletion::start(log, &entries, sender, sources);
+            let completion = ChunkCompletion::start(log, (&entries, &orders), sender, sources);
             let (entries, leaf_hashes) = (entries.into_iter(), leaf_hashes.into_iter());
             self.verified_chunks.push_back(VerifiedChunk {
                 entries,

@@ -5,6 +5,7 @@ mod catch_up;
 mod chunk;
 mod copies;
 mod download;
+mod order_proofs;
 mod peer_poll;
 mod repair;
 mod reply_delays;

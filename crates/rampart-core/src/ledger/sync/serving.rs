@@ -118,7 +118,14 @@ fn read_chunk(
     if first == Position(0) || first > last {
         return Ok(None);
     }
-    let (entries, entry_count) = log.read_encoded_entries(first..=last, chunk_bytes)?;
+    let (mut entries, mut entry_count) = log.read_encoded_entries(first..=last, chunk_bytes)?;
+    let (order_positions, proven_end) =
+        log.get_body_policy().select_orders(first..=first + entry_count - 1);
+    if proven_end < first + entry_count - 1 {
+        (entries, entry_count) = log.read_encoded_entries(first..=proven_end, chunk_bytes)?;
+    }
+    let orders =
+        ignore_read_error(super::order_proofs::prove_orders(log, order_positions)).flatten();
     let chunk_end = first + entry_count - 1;
     let Some(state) = log.find_state(chunk_end)? else { return Ok(None) };
     let state_size = state.certificate.checkpoint.log_size;
@@ -135,5 +142,5 @@ fn read_chunk(
     let has_proof =
         (is_earlier_epoch || is_retired) && head.commit_index >= epoch.get_start_index();
     let epoch_proof = if has_proof { prove_prefix(log, state_size)? } else { None };
-    Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof }))
+    Ok(Some(LogChunk { entries: Payload(entries), state, consistency_proof, epoch_proof, orders }))
 }

@@ -137,6 +137,11 @@ impl Sources {
         }
     }
 
+    /// Returns whether the sources are the upstream servers of a mirror.
+    pub fn is_mirror(&self) -> bool {
+        self.upstream_count.is_some()
+    }
+
     /// Starts the window of a new download at one full chunk.
     pub fn open_window(&mut self, now: Timestamp) {
         self.recent_replies.push_back((now, self.max_chunk_bytes));

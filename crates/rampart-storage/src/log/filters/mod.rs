@@ -53,9 +53,12 @@ impl FilterIndex {
 
 impl Log {
     /// Durably overwrites the columns of the stripe of `position`, which hold some bits of a hash of
-    /// its erased body (E6). The next read recomputes them.
-    pub(super) fn erase_filter_columns(&self, position: Position) -> io::Result<()> {
-        let (first_position, _) = self.segments.find_bounds(position)?;
+    /// its erased body (E5, E6). Its segment starts at `first_position`. The next read recomputes them.
+    pub(super) fn erase_filter_columns(
+        &self,
+        first_position: Position,
+        position: Position,
+    ) -> io::Result<()> {
         let row_count = self.filters.stripe_entry_count;
         let (stripe_index, length) =
             ((position.0 - first_position.0) / row_count, columns::get_block_bytes(row_count));

@@ -220,7 +220,10 @@ impl Search<'_> {
                 .read_encoded_entries(first..=first + (run.len() as u64 - 1), usize::MAX)?;
             index.cost +=
                 compute_read_cost(bytes.len()) + entry_count as usize + self.limits.run_cost;
-            self.add_entries(index.log.segments.decode_entries(first, bytes)?);
+            let mut entries = index.log.segments.decode_entries(first, bytes)?;
+            // A withheld body matches no prefix, which would otherwise disclose it.
+            index.log.withheld.orders.get_policy().withhold_bodies(&mut entries);
+            self.add_entries(entries);
             if self.is_at_limit(index) {
                 return Ok(());
             }

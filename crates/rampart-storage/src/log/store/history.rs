@@ -131,7 +131,8 @@ impl SharedLog for LogReader {
         positions: RangeInclusive<Position>,
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError> {
-        self.read_encoded_entries(positions, max_bytes)
+        // Shards have the bodies of approved orders.
+        self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)
     }
 
     fn read_root(&self, size: Position) -> Result<Digest, StoreError> {

@@ -36,6 +36,7 @@ pub struct LogChecker {
     pub day_parameters: Vec<DayParameters>,
     day: Day,
     day_seed: Digest,
+    pub orders: super::orders::OrderChecker,
 }
 
 fn require(condition: bool, reason: impl FnOnce() -> String) -> Result<(), String> {
@@ -70,13 +71,15 @@ impl LogChecker {
             frontier,
             registration_days: HashMap::new(),
             day: Day(0),
+            orders: Default::default(),
         }
     }
 
     /// Compares `entry` with the known entry at its position, or checks it as the next one.
     pub fn observe_entry(&mut self, entry: &Entry) -> Result<(), String> {
         if let Some(known) = self.entries.get((entry.position - 1).0 as usize) {
-            return require(known == entry, || format!("{entry:?}; others served {known:?}"));
+            let is_equal = known == entry || self.orders.is_ordered_stub(known, entry);
+            return require(is_equal, || format!("{entry:?}; others served {known:?}"));
         }
         require(entry.day == self.day, || format!("day is {}; expected {}", entry.day, self.day))?;
         if let Some(position) = self.positions.insert(entry.get_id(), entry.position) {
@@ -144,7 +147,9 @@ impl LogChecker {
         let age = self.registration_days.get(&header.account).map(|day| self.day.0 - day.0);
         let expected = match (header.kind, age) {
             (EventKind::Control, _) if self.control_state.is_authorized(&header.account) => {
-                Verdict::Accepted
+                let policy = self.control_state.get_erasure_policy();
+                let is_allowed = self.orders.check_verdict(event, verdict, self.day, policy);
+                if is_allowed { verdict } else { Verdict::Accepted }
             }
             (EventKind::Control, _) => Verdict::Unauthorized,
             (EventKind::Registration, Some(_)) => Verdict::AlreadyRegistered,

@@ -4,6 +4,7 @@ mod agreement;
 mod bounds;
 mod day;
 mod log;
+mod orders;
 mod signing;
 mod violation;
 
@@ -325,6 +326,11 @@ impl Checker {
             index,
             reason,
         })
+    }
+
+    /// Allows stubs for `targets`, which enough policy keys have signed.
+    pub(super) fn observe_order(&mut self, targets: &[rampart_types::ErasureTarget]) {
+        self.log.orders.signed_targets.extend(targets);
     }
 
     /// Checks that the `peers` that `server` bans, or excludes as equivocators, are faulty (S3).

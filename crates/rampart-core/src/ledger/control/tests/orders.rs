@@ -1,0 +1,155 @@
+use super::*;
+use rampart_types::crypto::AccountSigner;
+
+fn get_policy_key(index: u64) -> AccountKey {
+    AccountSigner::for_test_account(index).get_account_key()
+}
+
+fn build_targets(positions: impl IntoIterator<Item = u64>) -> Vec<ErasureTarget> {
+    positions
+        .into_iter()
+        .map(|it| ErasureTarget { position: Position(it), id: EventId([1; 32]) })
+        .collect()
+}
+
+impl TestLog {
+    /// Returns a log of 10,000 entries, in which two of three keys approve up to three targets a day.
+    fn with_policy() -> Self {
+        let mut log = Self::new(4);
+        let value = ParameterValue::Keys((0..3).map(get_policy_key).collect());
+        let keys = Action::SetParameter { name: "erasure_policy.keys".into(), value };
+        assert_eq!(log.send_order(0, [1]), Verdict::Unauthorized);
+        log.pass_proposal(0, [keys, set_parameter("erasure_policy.daily_target_limit", 3)]);
+        log.activate_change();
+        log.now.position = Position(10_000);
+        log
+    }
+
+    fn send_order(&mut self, key_index: u64, positions: impl IntoIterator<Item = u64>) -> Verdict {
+        self.append_body(
+            get_policy_key(key_index).0,
+            &encode(&Record::Order(build_targets(positions))),
+        )
+        .1
+    }
+
+    fn approve_order<const N: usize>(&mut self, positions: [u64; N]) -> Verdict {
+        self.send_order(0, positions);
+        self.send_order(1, positions)
+    }
+
+    fn send_enactment(
+        &mut self,
+        key: [u8; 32],
+        positions: impl IntoIterator<Item = u64>,
+    ) -> Verdict {
+        self.append_body(key, &encode(&Record::Enact(build_targets(positions)))).1
+    }
+
+    fn count_targets(&self) -> [usize; 2] {
+        let policy = self.state.get_body_policy();
+        [policy.approved, policy.enacted].map(|it| it.get_target_count())
+    }
+}
+
+#[test]
+fn an_order_needs_distinct_policy_keys_and_then_a_member_after_the_grace_period() {
+    let mut log = TestLog::with_policy();
+    let member = log.founders[2].0;
+    assert_eq!([0, 0].map(|key| log.send_order(key, [5, 5000])), [Verdict::Accepted; 2]);
+    assert_eq!(
+        log.append_body(member, &encode(&Record::Order(build_targets([5, 5000])))).1,
+        Verdict::Accepted
+    );
+    assert_eq!((log.send_order(1, [5]), log.count_targets()), (Verdict::Accepted, [0, 0]));
+    assert_eq!(
+        [1, 2].map(|key| log.send_order(key, [5, 5000])),
+        [Verdict::Approved, Verdict::Accepted]
+    );
+    log.end_days(6);
+    assert_eq!(
+        (log.send_enactment(member, [5, 5000]), log.count_targets()),
+        (Verdict::Accepted, [2, 0])
+    );
+    log.end_days(1);
+    assert_eq!(log.send_enactment(get_policy_key(0).0, [5, 5000]), Verdict::Accepted);
+    assert_eq!(log.send_enactment(member, [5]), Verdict::Accepted);
+    assert_eq!(
+        (log.send_enactment(member, [5, 5000]), log.count_targets()),
+        (Verdict::Enacted, [0, 2])
+    );
+    let generations = [1, 4097, 8193]
+        .map(|it| log.state.get_seals().find_generation(Position(it)..=Position(it)));
+    assert_eq!(generations, [Some(log.now.position), Some(log.now.position), None]);
+    assert_eq!(
+        [log.send_enactment(member, [5, 5000]), log.approve_order([5])],
+        [Verdict::Accepted; 2]
+    );
+}
+
+#[test]
+fn unsorted_repeated_and_future_targets_have_no_effect() {
+    let mut log = TestLog::with_policy();
+    for positions in [[2, 1], [1, 1], [0, 1], [1, 20_000]] {
+        assert_eq!(log.approve_order(positions), Verdict::Accepted);
+    }
+    assert_eq!(log.state.get_orders().list_unapproved_orders(), []);
+}
+
+#[test]
+fn an_order_beyond_the_daily_limit_is_approved_by_one_record_on_the_next_day() {
+    let mut log = TestLog::with_policy();
+    assert_eq!(
+        [log.approve_order([1, 2]), log.approve_order([3, 4])],
+        [Verdict::Approved, Verdict::Accepted]
+    );
+    log.end_days(1);
+    assert_eq!((log.send_order(0, [3, 4]), log.count_targets()), (Verdict::Approved, [4, 0]));
+}
+
+#[test]
+fn a_key_keeps_only_its_newest_orders() {
+    let mut log = TestLog::with_policy();
+    (1..=200).for_each(|position| _ = log.send_order(0, [position]));
+    assert_eq!(log.state.get_orders().list_unapproved_orders().len(), 64);
+    assert_eq!(
+        [136, 137].map(|it| log.send_order(1, [it])),
+        [Verdict::Accepted, Verdict::Approved]
+    );
+}
+
+#[test]
+fn a_passed_change_of_the_policy_suspends_enactments_and_then_cancels_all_open_orders() {
+    let mut log = TestLog::with_policy();
+    let member = log.founders[2].0;
+    assert_eq!([[1], [2]].map(|it| log.approve_order(it)), [Verdict::Approved; 2]);
+    log.send_order(0, [3]);
+    log.end_days(7);
+    log.pass_proposal(1, [set_parameter("gc_depth", 20)]);
+    log.activate_change();
+    assert_eq!(log.send_enactment(member, [1]), Verdict::Enacted);
+    let id = log.pass_proposal(1, [set_parameter("erasure_policy.grace_days", 0)]);
+    assert_eq!(
+        (log.send_enactment(member, [2]), log.get_stage(id)),
+        (Verdict::Accepted, Some(Stage::Pending))
+    );
+    assert!(log.state.list_due_orders(log.now.day).is_empty());
+    log.activate_change();
+    assert_eq!([log.send_enactment(member, [2]), log.send_order(1, [3])], [Verdict::Accepted; 2]);
+    assert_eq!(log.count_targets(), [0, 1]);
+}
+
+#[test]
+fn one_reply_proves_the_orders_of_a_prefix_of_the_positions() {
+    let mut policy = BodyPolicy::default();
+    for position in 1..=20 {
+        let index = if position % 2 == 0 { &mut policy.approved } else { &mut policy.enacted };
+        index.insert_order(Position(1000 + position), &build_targets([10 * position, 500]));
+    }
+    let (orders, last) = policy.select_orders(Position(15)..=Position(400));
+    assert_eq!(
+        (Vec::from_iter(orders), last),
+        (Vec::from_iter((1002..=1009).map(Position)), Position(99))
+    );
+    assert_eq!(policy.select_orders(Position(201)..=Position(400)), ([].into(), Position(400)));
+}

@@ -1,0 +1,273 @@
+//! The steps that bring the shards of segments to the generations of the enacted orders (E5).
+
+use super::generation::GenerationBuilder;
+use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
+use super::{HistoryStores, StoredTable};
+use crate::ledger::StoreError;
+use rampart_types::{ConfigurationNumber, Entry, FederationId, Position, Seal};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+/// A segment that enacted orders name.
+struct Task {
+    /// Its latest certified seal, or else that of one of its stored tables.
+    seal: Seal,
+    is_sealed: bool,
+    /// Whether a `seal` record for its new generation would count.
+    is_vote_open: bool,
+    table_generations: BTreeSet<Position>,
+    shard_generations: BTreeSet<Position>,
+    has_started_builder: bool,
+}
+
+/// What the next stripe of the builder lacks.
+pub(super) enum Input {
+    None,
+    /// The log does not store the stripe.
+    Pruned,
+    /// The stripe's entries, and those of them whose bodies peers must supply.
+    Entries(Vec<Entry>, Vec<Entry>),
+}
+
+/// Moves into each job and back, so at most one step runs at a time.
+pub(super) struct ResealingWorker {
+    federation_id: FederationId,
+    stores: HistoryStores,
+    tasks: VecDeque<Task>,
+    /// That of the first task.
+    builder: Option<GenerationBuilder>,
+    pub input: Input,
+    /// Whether the next plan lists the shard store, which can be remote.
+    is_listing_due: bool,
+    /// The seals of new generations whose shards this member has read back.
+    pub attested_seals: Vec<(ConfigurationNumber, Seal)>,
+}
+
+impl Task {
+    fn get_positions(&self) -> RangeInclusive<Position> {
+        self.seal.first_position..=self.seal.last_position
+    }
+
+    /// Iterates over the stored generations that a certified seal has replaced.
+    fn iter_replaced_generations(&self) -> impl Iterator<Item = Position> {
+        let generations = self.table_generations.union(&self.shard_generations).copied();
+        generations.filter(|generation| self.is_sealed && *generation < self.seal.generation)
+    }
+}
+
+impl ResealingWorker {
+    pub fn new(federation_id: FederationId, stores: HistoryStores) -> Self {
+        Self {
+            federation_id,
+            stores,
+            tasks: VecDeque::new(),
+            builder: None,
+            input: Input::None,
+            is_listing_due: true,
+            attested_seals: Vec::new(),
+        }
+    }
+
+    pub fn has_tasks(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
+    /// Does one step of the first task, or plans tasks if there is none.
+    pub fn run_step(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        if let Some(builder) = self.builder.take() {
+            self.advance_builder(builder, goal)
+        } else if let Some(task) = self.tasks.pop_front() {
+            self.run_task(task, goal)
+        } else {
+            self.plan_tasks(goal)
+        }
+    }
+
+    /// Ends the builder, for a stripe that no peer has supplied.
+    pub fn cancel_builder(&mut self) {
+        (self.builder, self.input) = (None, Input::None);
+    }
+
+    fn plan_tasks(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        let (state, HistoryStores { log, shards, .. }) = (&goal.control_state, &self.stores);
+        let (seals, policy) = (state.get_seals(), state.get_body_policy());
+        self.attested_seals.retain(|(number, seal)| {
+            *number == state.get_configuration().number
+                && seals.find_generation(seal.first_position..=seal.last_position)
+                    == Some(seal.generation)
+        });
+        let mut tables = shards.list_table_generations()?;
+        let mut stored_shards = match self.is_listing_due {
+            true => shards.list_shard_generations()?,
+            false => BTreeMap::new(),
+        };
+        let mut named_seals = Vec::new();
+        let unsealed_index = seals.get_sealed_segment_count();
+        for generation in tables.get(&unsealed_index).into_iter().flatten().rev() {
+            if let Some(StoredTable { seal, .. }) =
+                self.read_own_table(unsealed_index, *generation)?
+            {
+                named_seals.push((seal, false));
+                break;
+            }
+        }
+        let mut position = Position(1);
+        while let Some((target, _)) =
+            policy.enacted.iter_targets(position..=seals.get_sealed_size()).next()
+            && let Some(seal) = log.find_seal(target.position)
+        {
+            named_seals.push((seal, true));
+            position = seal.last_position + 1;
+        }
+        let open_stripes = seals.list_resealed_stripes();
+        let is_member = !goal.get_fragment_indexes().is_empty();
+        let mut tasks = VecDeque::new();
+        for (seal, is_sealed) in named_seals {
+            let positions = seal.first_position..=seal.last_position;
+            let is_vote_open = is_member
+                && self.attested_seals.iter().all(|(_, it)| it.segment_index != seal.segment_index)
+                && match is_sealed {
+                    true => open_stripes.iter().any(|stripe| positions.contains(stripe)),
+                    false => seals.find_generation(positions).is_some(),
+                };
+            let task = Task {
+                seal,
+                is_sealed,
+                is_vote_open,
+                table_generations: tables.remove(&seal.segment_index).unwrap_or_default(),
+                shard_generations: stored_shards.remove(&seal.segment_index).unwrap_or_default(),
+                has_started_builder: false,
+            };
+            if is_vote_open || task.iter_replaced_generations().next().is_some() {
+                tasks.push_back(task);
+            }
+        }
+        // A repair may still write a shard of a generation whose table these tasks remove.
+        self.is_listing_due = !tasks.is_empty();
+        self.tasks = tasks;
+        Ok(())
+    }
+
+    /// Returns a table of an unsealed segment, unless it is of a branch that a resume has voided.
+    fn read_own_table(
+        &self,
+        segment_index: u64,
+        generation: Position,
+    ) -> Result<Option<StoredTable>, SealingError> {
+        match self.stores.shards.read_table(segment_index, generation)? {
+            Some(stored) if self.stores.is_table_of_log(&stored)? => Ok(Some(stored)),
+            _ => Ok(None),
+        }
+    }
+
+    fn read_table(
+        &self,
+        task: &Task,
+        generation: Position,
+    ) -> Result<Option<StoredTable>, SealingError> {
+        let stored = self.stores.shards.read_table(task.seal.segment_index, generation)?;
+        Ok(stored.filter(|it| it.seal.manifest_digest == task.seal.manifest_digest))
+    }
+
+    /// Returns the newest table up to `generation` that has a shard, or else the newest one.
+    fn read_base_table(
+        &self,
+        task: &Task,
+        generation: Position,
+    ) -> Result<Option<StoredTable>, SealingError> {
+        let mut newest_table = None;
+        for generation in task.table_generations.range(..=generation).rev() {
+            let Some(stored) = self.read_table(task, *generation)? else { continue };
+            if self.stores.shards.read_indexes(task.seal.segment_index, *generation)?.is_some() {
+                return Ok(Some(stored));
+            }
+            newest_table.get_or_insert(stored);
+        }
+        Ok(newest_table)
+    }
+
+    /// Runs before the task's builder, and once more after it has ended with any result.
+    fn run_task(&mut self, mut task: Task, goal: &Goal) -> Result<(), SealingError> {
+        let (state, indexes) = (&goal.control_state, goal.get_fragment_indexes());
+        let (index, policy) = (task.seal.segment_index, state.get_body_policy());
+        let generation = policy.find_generation(task.get_positions());
+        let mut intact_seal = None;
+        if !indexes.is_empty() {
+            if let Some(stored) = self.read_table(&task, generation)?
+                && self.stores.shards.has_intact_shard(&stored, indexes)?
+            {
+                intact_seal = Some(stored.seal);
+            } else if !std::mem::replace(&mut task.has_started_builder, true)
+                && let Some(base) = self.read_base_table(&task, generation)?
+                // Without a shard to copy from, the repair of a certified generation is cheaper.
+                && (task.is_vote_open
+                    || self.stores.shards.read_indexes(index, base.seal.generation)?.is_some())
+            {
+                self.tasks.push_front(task);
+                self.builder = Some(GenerationBuilder::new(&self.stores, base, policy, indexes)?);
+                return Ok(());
+            }
+        }
+        // A quorum stores the certified generation, so this server's repair can rely on it.
+        let has_sealed_table = self.stores.shards.read_sealed_table(&task.seal)?.is_some();
+        for generation in task.iter_replaced_generations() {
+            self.stores.shards.remove_shard(index, generation)?;
+            if has_sealed_table {
+                self.stores.shards.remove_table(index, generation)?;
+            }
+        }
+        if task.is_vote_open {
+            let seal = intact_seal.ok_or(SealingError::NoGeneration(index))?;
+            if !task.is_sealed && !self.stores.has_intact_snapshot(&seal)? {
+                return Err(SealingError::Damaged(index));
+            }
+            self.attested_seals.push((state.get_configuration().number, seal));
+        }
+        Ok(())
+    }
+
+    fn advance_builder(
+        &mut self,
+        mut builder: GenerationBuilder,
+        goal: &Goal,
+    ) -> Result<(), SealingError> {
+        let input = std::mem::replace(&mut self.input, Input::None);
+        let generation =
+            goal.control_state.get_body_policy().find_generation(builder.get_positions());
+        if generation != builder.get_generation() {
+            self.tasks[0].has_started_builder = false;
+            return Ok(());
+        }
+        match (builder.get_required_stripe(), input) {
+            (None, _) if builder.is_complete() => return builder.store_generation(&self.stores),
+            (None, _) => builder.copy_stripes()?,
+            (Some(_), Input::Entries(entries, _)) => builder.encode_stripe(&entries)?,
+            (Some(positions), _) => {
+                self.input = match self.read_entries(positions) {
+                    Err(SealingError::Log(StoreError::Pruned(_))) => Input::Pruned,
+                    result => {
+                        let entries = result?;
+                        let stubs = builder.list_blocking_stubs(&entries);
+                        Input::Entries(entries, stubs)
+                    }
+                }
+            }
+        }
+        self.builder = Some(builder);
+        Ok(())
+    }
+
+    fn read_entries(
+        &self,
+        positions: RangeInclusive<Position>,
+    ) -> Result<Vec<Entry>, SealingError> {
+        let ((mut first, last), mut entries) = (positions.into_inner(), Vec::new());
+        while first <= last.min(self.stores.log.get_log_size()) {
+            let (bytes, count) =
+                self.stores.log.read_encoded_entries(first..=last, MAX_STEP_BYTES)?;
+            entries.extend(Entry::decode_all_with_stubs(&self.federation_id, first, bytes)?);
+            first = first + count;
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,151 @@
+//! Erasure orders under load and faults (E3 to E5). `converge` searches every file for the erased bodies.
+
+use crate::sealing::{create_sealing_scenario, wait_for_seals};
+use crate::support::*;
+use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, run_scenario};
+use rampart_types::{Committee, Entry, ErasureTarget, Position, ServerIndex};
+use rayon::prelude::*;
+
+/// Returns a federation with two sealed segments, and an entry of the first that has a body.
+fn start_with_target(scenario: Scenario) -> TestResult<(Simulation, Entry, [ErasureTarget; 1])> {
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_seals(&mut simulation, 2)?;
+    let has_body = |it: &&Entry| it.get_event().is_some_and(|event| event.get_body_length() >= 40);
+    let entry = simulation.get_checker().get_entries().iter().find(has_body).unwrap().clone();
+    let target = ErasureTarget::from_entry(&entry).unwrap();
+    Ok((simulation, entry, [target]))
+}
+
+fn count_enacted_targets(simulation: &Simulation) -> usize {
+    simulation.get_checker().get_control_state().get_orders().count_enacted_targets()
+}
+
+fn wait_for_approval(simulation: &mut Simulation) -> TestResult {
+    Ok(simulation.run_until("the order is approved", |it| {
+        !it.get_checker().get_control_state().get_orders().list_approved_orders().is_empty()
+    })?)
+}
+
+fn wait_for_enactment(simulation: &mut Simulation) -> TestResult {
+    Ok(simulation.run_until("the order is enacted", |it| count_enacted_targets(it) > 0)?)
+}
+
+fn read_served_entry(simulation: &Simulation, server: u16, position: Position) -> Entry {
+    simulation.get_log_reader(ServerIndex(server)).unwrap().read_entry(position).unwrap().unwrap()
+}
+
+#[test]
+fn seeds_with_orders_keep_every_promise() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4));
+        let scenario = if seed % 5 == 4 { scenario } else { scenario.with_small_segments() };
+        let scenario = if seed % 4 == 3 { scenario.with_switches() } else { scenario };
+        if let Err(violation) = run_scenario(scenario.with_orders()) {
+            panic!("seed {seed}: {violation}");
+        }
+    });
+}
+
+#[test]
+fn an_order_without_enough_keys_or_beyond_the_limit_erases_nothing() -> TestResult {
+    let (mut simulation, entry, targets) =
+        start_with_target(create_sealing_scenario(4).with_erasure_policy(0, 1))?;
+    simulation.submit_order(ServerIndex(0), &targets, 1);
+    let other_target = ErasureTarget { position: entry.position + 1, ..targets[0] };
+    simulation.submit_order(ServerIndex(0), &[targets[0], other_target], 3);
+    run_rounds(&mut simulation, 60)?;
+    simulation.converge()?;
+    let orders = simulation.get_checker().get_control_state().get_orders().list_unapproved_orders();
+    let mut key_counts: Vec<_> = orders.iter().map(|order| order.keys.len()).collect();
+    key_counts.sort_unstable();
+    assert_eq!((key_counts, count_enacted_targets(&simulation)), (vec![1, 3], 0));
+    assert_eq!(read_served_entry(&simulation, 1, entry.position), entry);
+    Ok(())
+}
+
+#[test]
+fn a_change_of_the_policy_cancels_an_approved_order() -> TestResult {
+    let (mut simulation, entry, targets) =
+        start_with_target(create_sealing_scenario(4).with_erasure_policy(50, 10))?;
+    simulation.submit_order(ServerIndex(0), &targets, 2);
+    wait_for_approval(&mut simulation)?;
+    run_rounds(&mut simulation, 10)?;
+    // No restart serves the body before it has restored its control state.
+    simulation.crash_server(ServerIndex(1), CrashKind::PowerLoss);
+    simulation.start_server(ServerIndex(1))?;
+    assert!((0..4).all(|server| read_served_entry(&simulation, server, entry.position) == entry.to_stub()));
+    simulation.change_parameters(&[("erasure_policy.grace_days", 0)]);
+    simulation.run_until("the policy changes", |it| {
+        it.get_checker().get_control_state().get_configuration().number.0 == 1
+    })?;
+    simulation.converge()?;
+    assert_eq!(count_enacted_targets(&simulation), 0);
+    assert!((0..4).all(|server| read_served_entry(&simulation, server, entry.position) == entry));
+    Ok(())
+}
+
+#[test]
+fn a_server_that_joins_from_a_snapshot_within_the_grace_period_enacts_the_order_too() -> TestResult
+{
+    let mut scenario = create_sealing_scenario(4).with_erasure_policy(20, 10);
+    (scenario.ledger_config.chunk_bytes, scenario.parameters.replay_window) = (256, 100);
+    let (mut simulation, entry, targets) = start_with_target(scenario)?;
+    simulation.submit_order(ServerIndex(1), &targets, 2);
+    wait_for_approval(&mut simulation)?;
+    let sealed_count = simulation.get_sealed_count();
+    wait_for_seals(&mut simulation, sealed_count + 20)?;
+    simulation.wipe_disk(ServerIndex(0));
+    simulation.start_server(ServerIndex(0))?;
+    simulation.run_until("a snapshot is installed", |it| {
+        it.get_log_reader(ServerIndex(0)).is_some_and(|log| log.get_first_position() > Position(1))
+    })?;
+    assert_eq!(count_enacted_targets(&simulation), 0);
+    let policy = simulation.get_log_reader(ServerIndex(0)).unwrap().get_body_policy();
+    assert!(policy.approved.find_entry_order(&entry).is_some());
+    wait_for_enactment(&mut simulation)?;
+    simulation.converge()?;
+    assert_eq!(simulation.find_body_copy(ServerIndex(0), &entry), None);
+    Ok(())
+}
+
+#[test]
+fn a_restored_backup_loses_an_erased_body_whether_it_catches_up_or_installs_a_snapshot()
+-> TestResult {
+    for missed_segment_count in [0, 20] {
+        let (mut simulation, entry, targets) =
+            start_with_target(create_sealing_scenario(4).with_erasure_policy(0, 10))?;
+        simulation.back_up_disk(ServerIndex(3));
+        simulation.submit_order(ServerIndex(0), &targets, 2);
+        wait_for_enactment(&mut simulation)?;
+        let sealed_count = simulation.get_sealed_count();
+        wait_for_seals(&mut simulation, sealed_count + missed_segment_count)?;
+        simulation.restore_backup(ServerIndex(3));
+        assert!(simulation.find_body_copy(ServerIndex(3), &entry).is_some());
+        simulation.converge()?;
+        assert!(
+            (0..4).all(|server| simulation.find_body_copy(ServerIndex(server), &entry).is_none())
+        );
+        assert!(simulation.decode_segment(build_set([2, 3]), 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn power_loss_at_each_disk_operation_of_a_removal_loses_no_shard_and_keeps_no_body() {
+    (0..50).into_par_iter().for_each(|index| {
+        let run = || -> TestResult {
+            let (mut simulation, _, targets) =
+                start_with_target(create_sealing_scenario(4).with_erasure_policy(0, 10))?;
+            simulation.submit_order(ServerIndex(0), &targets, 2);
+            wait_for_enactment(&mut simulation)?;
+            // The new generation needs the record of server 2.
+            simulation.stop_server(ServerIndex(3));
+            simulation.arm_crash(ServerIndex(2), CrashKind::PowerLoss, 3 * index);
+            simulation.run_until("server 2 crashes", |it| it.get_view(ServerIndex(2)).is_none())?;
+            simulation.converge()?;
+            assert!(simulation.decode_segment(build_set([0, 2]), 0));
+            Ok(())
+        };
+        run().unwrap_or_else(|failure| panic!("operation {}: {failure:?}", 3 * index));
+    });
+}
