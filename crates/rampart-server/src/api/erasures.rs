@@ -50,7 +50,7 @@ pub(super) async fn get_order_proofs(api: &Arc<Api>, request: &Request) -> ApiRe
         Ok(snapshot.build_json(OrderProofsReply { orders, certificate, next: last_position + 1 }))
     };
     let (lease, cost) = (&request.lease, MAX_PROVEN_ORDER_COUNT * LOOKUP_COST);
-    api.read_entries(lease.class, lease, cost, build_reply).await
+    api.read_history(lease.class, lease, cost, build_reply).await
 }
 
 /// Returns the proof of the order at `position`, if the log of `log_size` has it.
@@ -68,13 +68,13 @@ fn prove_order(
     }))
 }
 
-/// Returns the proof of the order for which `entry` is a stub, if this server can read it.
+/// Returns the proof of the order for which `entry` is a stub, if the log of `log_size` has one.
 pub(super) fn explain_stub(
     log: &LogReader,
     policy: &BodyPolicy,
     entry: &Entry,
     log_size: Position,
-) -> Option<Box<OrderProof>> {
-    let position = policy.find_order(entry).filter(|_| entry.is_stub())?;
-    prove_order(log, position, log_size).ok().flatten().map(Box::new)
+) -> Result<Option<Box<OrderProof>>, StoreError> {
+    let Some(position) = policy.find_order(entry).filter(|_| entry.is_stub()) else { return Ok(None) };
+    Ok(prove_order(log, position, log_size)?.map(Box::new))
 }

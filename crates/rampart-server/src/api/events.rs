@@ -479,7 +479,7 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
         let first_position = log.get_first_position();
         Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
             Some((entry, proof)) => {
-                let order = super::erasures::explain_stub(log, &policy, &entry, snapshot.position);
+                let order = super::erasures::explain_stub(log, &policy, &entry, snapshot.position)?;
                 // Without its order, a client cannot tell an erased body from a withheld one.
                 let is_withheld = match policy.classify_body(&entry) {
                     BodyStatus::Present | BodyStatus::Dropped => false,

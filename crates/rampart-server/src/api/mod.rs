@@ -86,7 +86,7 @@ struct Api {
 }
 
 /// A proof needs at most two pruned stripes, and pruning may overtake a read meanwhile.
-const MAX_HISTORY_ATTEMPT_COUNT: usize = 8;
+const MAX_HISTORY_ATTEMPT_COUNT: usize = rampart_types::MAX_PROVEN_ORDER_COUNT + 2;
 
 /// Serves the API on `listeners` until the future is dropped. It opens at most `descriptor_count`
 /// sockets, which must be at least [`MIN_DESCRIPTOR_COUNT`]. `stream_runtime` is a handle of the

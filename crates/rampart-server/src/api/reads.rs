@@ -61,7 +61,7 @@ pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> Ap
     let read_proof = move |log: &LogReader| {
         let (proof, entry) =
             (log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?);
-        Ok((super::erasures::explain_stub(log, &policy, &entry, log_size), proof, entry))
+        Ok((super::erasures::explain_stub(log, &policy, &entry, log_size)?, proof, entry))
     };
     let (order, proof, entry) =
         api.read_history(request.lease.class, &request.lease, 0, read_proof).await?;

@@ -49,7 +49,7 @@ impl Simulation {
         let reject = |reason| Violation::WrongEntry { server, position, reason };
         match reader.read_entry(position).and_then(|entry| Ok(entry.zip(Some(proof?)))) {
             Ok(Some((entry, proof))) => {
-                if self.checker.get_entries().get(position.0 as usize - 1) != Some(&entry) {
+                if !self.checker.is_served_entry(&entry) {
                     return Err(reject("it differs from the served one".into()));
                 }
                 let (leaf_hash, size) = (entry.compute_leaf_hash(), head.log_size.0);

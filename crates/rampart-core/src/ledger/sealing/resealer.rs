@@ -6,6 +6,7 @@ use super::worker::{Goal, SealingError};
 use super::{HistoryStores, SealingStatus};
 use crate::ledger::HaltReason;
 use crate::ledger::effects::Effects;
+use crate::ledger::history::StripeFetcher;
 use crate::ledger::job::Work;
 use crate::ledger::log::Log;
 use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
@@ -13,7 +14,7 @@ use crate::{Context, Timestamp};
 use rampart_types::{ConfigurationNumber, MemberId, Seal, ServerSet};
 use std::{fmt, time::Duration};
 
-/// The wait for a pruned stripe after which the other segments get their turn.
+/// The wait for a sealed stripe after which the other segments get their turn.
 const STRIPE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One step of the worker.
@@ -138,11 +139,15 @@ impl Resealer {
     }
 
     /// Asks peers for what the next stripe lacks. Returns whether the worker can continue.
-    fn complete_input(&mut self, log: &Log, sources: &mut Sources, effects: &mut Effects) -> bool {
+    fn complete_input(&mut self, log: &Log, fetcher: &mut StripeFetcher, sources: &mut Sources, effects: &mut Effects) -> bool {
         let Some(worker) = &mut self.worker else { return false };
         match &mut worker.input {
             Input::None => true,
-            Input::Pruned => {
+            Input::SealedStripe(position) => {
+                if let Some(stripe) = fetcher.request_stripe(*position) {
+                    worker.input = Input::Entries(stripe.entries.clone(), Vec::new());
+                    return true;
+                }
                 let deadline = *self.stripe_deadline.get_or_insert(effects.now + STRIPE_TIMEOUT);
                 let has_expired = effects.check_deadline(deadline);
                 if has_expired {
@@ -176,12 +181,13 @@ impl Resealer {
     pub fn poll(
         &mut self,
         (log, sealer_revision): (&Log, u64),
+        fetcher: &mut StripeFetcher,
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
         let Some(control_state) = log.control.get_state() else { return };
         let enacted_count = control_state.get_orders().count_enacted_targets();
-        if enacted_count == 0 || !self.complete_input(log, sources, effects) {
+        if enacted_count == 0 || !self.complete_input(log, fetcher, sources, effects) {
             return;
         }
         if self.worker.as_ref().is_some_and(|worker| !worker.has_tasks()) {

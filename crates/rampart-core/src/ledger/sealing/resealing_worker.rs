@@ -3,7 +3,6 @@
 use super::generation::GenerationBuilder;
 use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
 use super::{HistoryStores, StoredTable};
-use crate::ledger::StoreError;
 use rampart_types::{ConfigurationNumber, Entry, FederationId, Position, Seal};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -23,8 +22,8 @@ struct Task {
 /// What the next stripe of the builder lacks.
 pub(super) enum Input {
     None,
-    /// The log does not store the stripe.
-    Pruned,
+    /// The stripe at this position is pruned or lacks a body. Fragments reproduce it in both cases.
+    SealedStripe(Position),
     /// The stripe's entries, and those of them whose bodies peers must supply.
     Entries(Vec<Entry>, Vec<Entry>),
 }
@@ -243,13 +242,12 @@ impl ResealingWorker {
             (None, _) => builder.copy_stripes()?,
             (Some(_), Input::Entries(entries, _)) => builder.encode_stripe(&entries)?,
             (Some(positions), _) => {
-                self.input = match self.read_entries(positions) {
-                    Err(SealingError::Log(StoreError::Pruned(_))) => Input::Pruned,
-                    result => {
-                        let entries = result?;
-                        let stubs = builder.list_blocking_stubs(&entries);
-                        Input::Entries(entries, stubs)
-                    }
+                let (first, result) = (*positions.start(), self.read_entries(positions));
+                let stubs = result.as_ref().map(|it| builder.list_blocking_stubs(it));
+                self.input = match stubs.ok().filter(|it| it.is_empty() || !self.tasks[0].is_sealed) {
+                    Some(stubs) => Input::Entries(result?, stubs),
+                    None if self.tasks[0].is_sealed => Input::SealedStripe(first),
+                    None => return result.map(drop),
                 }
             }
         }

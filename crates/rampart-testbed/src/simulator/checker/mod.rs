@@ -328,6 +328,12 @@ impl Checker {
         })
     }
 
+    /// Returns whether servers have served `entry`, or it is the stub of such an entry that an order names.
+    pub(super) fn is_served_entry(&self, entry: &Entry) -> bool {
+        let known = self.log.entries.get((entry.position - 1).0 as usize);
+        known.is_some_and(|known| known == entry || self.log.orders.is_ordered_stub(known, entry))
+    }
+
     /// Allows stubs for `targets`, which enough policy keys have signed.
     pub(super) fn observe_order(&mut self, targets: &[rampart_types::ErasureTarget]) {
         self.log.orders.signed_targets.extend(targets);
