@@ -431,7 +431,12 @@ impl Ledger {
         self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
         let Self { log, joining, history, sources, effects, .. } = self;
         let has_room = history.has_room_for_segment();
-        self.resealer.poll((log, self.sealer.get_revision()), &mut history.fetcher, sources, effects);
+        self.resealer.poll(
+            (log, self.sealer.get_revision()),
+            &mut history.fetcher,
+            sources,
+            effects,
+        );
         joining.poll(log, &mut self.catch_up, (&mut history.fetcher, has_room), sources, effects);
         history.poll((log, self.membership.get_directory()), joining, sources, effects);
         if self.joining.needs_next_entries() {

@@ -75,6 +75,8 @@ pub(super) fn explain_stub(
     entry: &Entry,
     log_size: Position,
 ) -> Result<Option<Box<OrderProof>>, StoreError> {
-    let Some(position) = policy.find_order(entry).filter(|_| entry.is_stub()) else { return Ok(None) };
+    let Some(position) = policy.find_order(entry).filter(|_| entry.is_stub()) else {
+        return Ok(None);
+    };
     Ok(prove_order(log, position, log_size)?.map(Box::new))
 }

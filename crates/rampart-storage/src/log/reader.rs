@@ -76,12 +76,13 @@ impl LogReader {
     ) -> Result<(Bytes, u64), StoreError> {
         let first = Position(1).max(*positions.start());
         let Some(entries) = self.read_old_stripe(first, &positions)? else {
-        let (bytes, count) =
-            self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)?;
-        let (policy, federation_id) =
-            (self.get_body_policy(), self.log.segments.get_federation_id());
-        let bytes = policy.withhold_encoded_bodies(federation_id, first..=first + count - 1, bytes);
-return         Ok((bytes.map_err(|error| StoreError::Io(format!("stored {error}")))?, count));
+            let (bytes, count) =
+                self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)?;
+            let (policy, federation_id) =
+                (self.get_body_policy(), self.log.segments.get_federation_id());
+            let bytes =
+                policy.withhold_encoded_bodies(federation_id, first..=first + count - 1, bytes);
+            return Ok((bytes.map_err(|error| StoreError::Io(format!("stored {error}")))?, count));
         };
         let mut bytes = Vec::new();
         let entries = limit_entries(entries.into_iter(), max_bytes);

@@ -112,7 +112,6 @@ impl Simulation {
                 unmet_goal = self.find_unrestored_history(servers, sealed_size)?;
             }
             let Some(unmet_goal) = unmet_goal else { break servers };
-            if (self.get_time() - healed_at).as_millis() % 20000 == 19950 { eprintln!("G{} {:?} {} seg {} {}", self.scenario.seed, self.get_time(), self.checker.get_entries().len(), segment_count, &unmet_goal[..unmet_goal.len().min(600)]); } // TEMP
             if self.get_time()
                 > started_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
             {

@@ -218,7 +218,18 @@ impl StripeFetcher {
         let missing_count = DECODING_FRAGMENT_COUNT.saturating_sub(assembly.count_fragments());
         let min_sender_count =
             scope.sources.count_sources(scope.log.get_committee(), |it| it.get_weak_quorum());
-        if self.is_mirror && assembly.stub_senders.len() >= min_sender_count {
+        // No upstream server sends the bodies of orders (E2).
+        let lacks_only_ordered_bodies = |stripe: &Arc<SealedStripe>| {
+            let policy = scope.log.get_body_policy();
+            stripe
+                .entries
+                .iter()
+                .all(|it| !policy.is_withheld(it) || policy.find_order(it).is_some())
+        };
+        if self.is_mirror
+            && (assembly.stub_senders.len() >= min_sender_count
+                || assembly.stripe.as_ref().is_some_and(lacks_only_ordered_bodies))
+        {
             fetch.result = assembly.stripe.clone();
             return scope.effects.schedule_poll(scope.effects.now);
         }

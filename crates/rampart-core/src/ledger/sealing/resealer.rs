@@ -139,7 +139,13 @@ impl Resealer {
     }
 
     /// Asks peers for what the next stripe lacks. Returns whether the worker can continue.
-    fn complete_input(&mut self, log: &Log, fetcher: &mut StripeFetcher, sources: &mut Sources, effects: &mut Effects) -> bool {
+    fn complete_input(
+        &mut self,
+        log: &Log,
+        fetcher: &mut StripeFetcher,
+        sources: &mut Sources,
+        effects: &mut Effects,
+    ) -> bool {
         let Some(worker) = &mut self.worker else { return false };
         match &mut worker.input {
             Input::None => true,

@@ -244,7 +244,8 @@ impl ResealingWorker {
             (Some(positions), _) => {
                 let (first, result) = (*positions.start(), self.read_entries(positions));
                 let stubs = result.as_ref().map(|it| builder.list_blocking_stubs(it));
-                self.input = match stubs.ok().filter(|it| it.is_empty() || !self.tasks[0].is_sealed) {
+                self.input = match stubs.ok().filter(|it| it.is_empty() || !self.tasks[0].is_sealed)
+                {
                     Some(stubs) => Input::Entries(result?, stubs),
                     None if self.tasks[0].is_sealed => Input::SealedStripe(first),
                     None => return result.map(drop),
