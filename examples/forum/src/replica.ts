@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { DatabaseSync, enhance } from "@photostructure/sqlite";
-import { type Client, type Entry, type FeedPage, hexToBytes, RollbackError } from "rampart-client";
+import { type Client, decodeOrder, type Entry, type FeedPage, hexToBytes, RollbackError } from "rampart-client";
 import { parseAction } from "./actions.js";
 
 export type Database = ReturnType<typeof openDatabase>;
@@ -10,8 +10,13 @@ export type Database = ReturnType<typeof openDatabase>;
 export function openDatabase(path: string) {
   const database = enhance(new DatabaseSync(path));
   database.exec(readFileSync(new URL("../../src/schema.sql", import.meta.url), "utf8"));
+  // A kill may have followed an erasure.
+  truncateWal(database);
   return database;
 }
+
+/** `secure_delete` overwrites an erased body, but SQLite's write-ahead log keeps old pages until this checkpoint. */
+const truncateWal = (database: { exec(sql: string): void }) => database.exec("PRAGMA wal_checkpoint(TRUNCATE)");
 
 export function getFeedState(database: Database): { position: number; cursor?: string | null; chain?: string } {
   return database.prepare("SELECT * FROM feed").get() ?? { position: 0 };
@@ -34,6 +39,7 @@ export async function followLog(client: Client, database: Database): Promise<nev
     try {
       for await (const page of client.followPages(getFeedState(database).cursor ?? 1)) {
         if (page.entries.length > 0) applyPage(page);
+        if (page.entries.some(decodeOrder)) truncateWal(database);
       }
     } catch (error) {
       if (!(error instanceof RollbackError)) throw error;
@@ -44,6 +50,10 @@ export async function followLog(client: Client, database: Database): Promise<nev
 }
 
 function applyEntry(database: Database, entry: Entry): void {
+  // Servers withhold a body from the order's approval on, so the forum does not wait for its enactment.
+  for (const { position, id } of decodeOrder(entry)?.targets ?? []) {
+    database.prepare("UPDATE events SET action = NULL WHERE position = ? AND id = ?").run(position, id);
+  }
   // Rejected events have positions too.
   if (entry.kind === "day_end" || entry.verdict !== "accepted") return;
   const { account, body } = entry.event;

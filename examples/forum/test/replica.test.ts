@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { cp, rm } from "node:fs/promises";
+import { cp, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -60,6 +60,26 @@ test("events that break the forum's rules have no effect", TEST_OPTIONS, async (
   const page = await forum.fetchText(`${threadPath}?page=-1`);
   assert.match(page, /"score">1<.*Shade.*1 reply.*Ferns/s);
   assert.doesNotMatch(page, /Invalid|Banned/);
+});
+
+test("an erasure order removes bodies from the pages and files, and a replay gives the same rows", TEST_OPTIONS, async (context) => {
+  const { cluster, client, moderator, community, target, threadPath } = await startCommunity(context);
+  const forum = await startForum(context, cluster);
+  await saveAction(client, moderator, { type: "reply", community, target, text: "Ferns" });
+  const { position } = await saveAction(client, moderator, { type: "reply", community, target, text: "Private address" });
+  await forum.waitForPosition(position);
+  const readFiles = async () => (await Promise.all(["", "-wal"].map((suffix) => readFile(forum.databasePath + suffix, "latin1")))).join();
+  for (const text of [await forum.fetchText(threadPath), await readFiles()]) assert.match(text, /Private address/);
+
+  // Position 2 is the community.
+  await runRampart("erasure", "approve", "--server", cluster.urls[0], "--key", cluster.policyKeyPath, "--position", "2", "--position", String(position));
+  await forum.waitForPosition(position + 1);
+  for (const text of [await forum.fetchText(threadPath), await readFiles()]) assert.doesNotMatch(text, /Private address|Gardening/);
+  assert.match(await forum.fetchText(threadPath), /Shade.*Ferns.*Erased community/s);
+
+  const replay = await startForum(context, cluster, "replay.sqlite");
+  await replay.waitForPosition(position + 1);
+  assert.deepEqual(replay.readRows(SELECT_EVENTS), forum.readRows(SELECT_EVENTS));
 });
 
 test("a rollback rebuilds the database", TEST_OPTIONS, async (context) => {

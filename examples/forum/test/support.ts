@@ -34,12 +34,14 @@ export async function startCluster(context: TestContext) {
   const root = await mkdtemp(join(tmpdir(), "rampart-forum-"));
   const directory = join(root, "cluster");
   const options = "--servers 4 --day-seconds 3600 --day-iterations 10000 --parameter post_min_age=0 --parameter moderation_min_age=0 --detach --json";
-  const { genesis, servers } = JSON.parse(await runRampart("cluster", "up", "--dir", directory, ...options.split(" ")));
+  const policyKeyPath = join(root, "policy.key");
+  const policyKey = /[0-9a-f]{64}/.exec(await runRampart("keygen", "--output", policyKeyPath, "--json"))![0];
+  const policy = ["--parameter", `erasure_policy.keys=["${policyKey}"]`];
+  const { genesis, servers } = JSON.parse(await runRampart("cluster", "up", "--dir", directory, ...policy, ...options.split(" ")));
   context.after(() => runRampart("cluster", "down", "--dir", directory).then(() => rm(root, { recursive: true })));
   const urls: string[] = servers.map((server: { api_url: string }) => server.api_url);
-  const homes: string[] = servers.map((server: { home: string }) => server.home);
   const createClient = async () => new Client(new Federation(await readFile(genesis, "utf8")), urls);
-  return { root, directory, genesisPath: genesis as string, urls, homes, createClient };
+  return { root, directory, genesisPath: genesis as string, urls, policyKeyPath, createClient };
 }
 
 /** Saves `action` through the client, and returns its entry. */
