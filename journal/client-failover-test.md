@@ -44,3 +44,11 @@ The changes were measured together, but each row depends mostly on one.
 | Nine servers at 72 kbit/s instead of 32 | The old test was an expected failure, and at 32 kbit/s still no entry arrives. The replacement ran at 74.5 kbit/s, and now runs at the stated 72 |
 | A stalled body fails after 15 s instead of 5 | That is the stated timeout, and the test asserts it exactly. It had made the test of a DNS lookup of 6 s vacuous, which has its timeout of 5 s again |
 | The tests of shrinking pages were deleted | Their mechanism is gone, but nothing tested its replacement. Both clients now must halve after a slow page, and keep their size beside a stalling server |
+
+## Submission in TypeScript
+
+`benchmark/submit.ts` against one of four servers of the same version, in three alternating runs at a load of 87 on 32 cores. Saved events a second:
+
+| Release 0.3.0, 500 calls of `submitEvent` | 5,000 calls of `submitEvent` | One `submitEvents` of 5,000 |
+|---|---|---|
+| 64, 54, 65 | 1,199, 762, 858 | 1,585, 759, 1,774 |
