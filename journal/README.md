@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [More submissions than the API can take](api-overload.md)
 - [Old copies of disks](old-disks.md)
 - [One failover policy for both clients](client-failover.md)
+- [An independent test of the failover policy](client-failover-test.md)
 - [One server's CPU against its roofline](cpu-roofline.md)
 - [One static author rate, and fetches that do not collapse](author-rate.md)
 - [Order a batch on a majority of acknowledgements](acknowledgement-threshold.md)
