@@ -38,6 +38,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent test of the failover policy](client-failover-test.md)
 - [One server's CPU against its roofline](cpu-roofline.md)
 - [One static author rate, and fetches that do not collapse](author-rate.md)
+- [One lagging server beside liars that acknowledge nothing](exposure-stall.md)
 - [Order a batch on a majority of acknowledgements](acknowledgement-threshold.md)
 - [Order a batch on a quorum, and endorse it when the quorum is slow](quorum-ordering.md)
 - [Overload](overload.md)

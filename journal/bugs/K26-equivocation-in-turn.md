@@ -25,3 +25,4 @@ Earlier attempts at that change failed four other tests; they lacked the limit o
 ## Later
 
 [F1](../few-twins.md) fixed the case of slow links, whose test now passes. 400 real servers at `b594571` had a p99.9 of 6.4 s and refused 13%, which led to [a change of the acknowledgement window](../downlink-floods.md#the-acknowledgement-window).
+A later run stalled, because [one lagging server blocked all proposals](../exposure-stall.md).

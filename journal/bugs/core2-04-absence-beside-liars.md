@@ -49,3 +49,5 @@ When a fetch outlasted the peers' wait of 4 s, they referenced further chains, a
 A `ChainRequest` covers `48 / e` rounds with `e` excluded authors, so it gains nothing above 48 of them.
 
 **Cost.** A new peer message. If excluded and stopped servers together exceed `f`, each stop pauses commits for up to 2 s.
+
+**Later.** [Four changes to the fetch of chains](../exposure-stall.md#chains-of-twins) closed the remainder: the slowest of 48 simulated runs takes 4.2 s. They were not run on processes.

@@ -1,4 +1,4 @@
-# fixtest17-02: beside `f` equivocators, a freeze of just over 3 s delays commits by about 5 s more (open)
+# fixtest17-02: beside `f` equivocators, a freeze of just over 3 s delays commits by about 5 s more
 
 - **Found by:** an independent test of the fix of [fixtest5-03](fixtest5-03-connected-peer-beside-excluded.md), by a model. It is a regression of that fix.
 - **How it showed:** seven processes had round trips of 250 ms and rounds of 200 ms, and two ran `equivocate-per-server`. With an honest one frozen for 4 s, the p99 was 10.4 to 14.5 s, and 5.4 to 7.0 s before that fix. Four with `fork-bomb` and a freeze of 3.6 s had 8.6 to 10.9 s, and 4.7 to 7.0 s before.
@@ -12,3 +12,4 @@
   3. A `ChainRequest` for four times as many rounds gave 5.2 to 5.8 s, and one for all rounds at once mostly 5.4 s.
   4. Checking the edges of pending twins during a stall changed nothing.
 - **Test:** `returns_beside_liars::an_event_takes_under_5_seconds_after_a_freeze_that_outlasts_the_inactivity_timeout` is expected to fail, with 6.3 s. Its control is a freeze of 2.5 s.
+- **Later:** [fixed](../exposure-stall.md#chains-of-twins) in the simulator, where that test now passes with 2.1 s. The trace above had the cause. The processes were not run again.
