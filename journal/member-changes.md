@@ -27,6 +27,8 @@ Server sets have 1,024 bits, so a change is void if its present and new members 
 | Any valid certificate can be evidence | Only one of the newest known members. Retired keys could otherwise halt every server |
 | Links end with membership | Former members keep them for 30 days. A removed server that was down must learn that it is removed |
 | A rotating server presents its new key after the switch | It picks one of its two keys at random for each connection, because it cannot know which one a lagging peer accepts |
+| Exclusions are kept | Their proofs are vertices of the old DAG, which a joiner cannot verify. So the write-ahead log gets a record without the proof, and no peer is suspected for an edge to that author. Without the count of offences, liars could reset the doubling of exclusions by a daily rotation |
+| Versions are negotiated through ALPN | The hello has a range, and the configuration selects the version of each DAG. A link outlasts a switch, so one negotiated version would not suffice |
 | Every server takes part in a resume | The members at the end of the stored log do. The others follow the epoch, because they have no DAG to replay |
 
 ## Measurements
@@ -69,5 +71,4 @@ And `f` faulty members can complete the `ready` quorum of a version that `f` hon
 - Seed 2071 with `--member-changes --small-segments` times out. Beside one equivocator, rounds grow to 2.6 s before the first change,
   and again in each later DAG. The cause is unknown.
 - Each stored copy of the control state repeats the coin's dealings. That is about 12 MB for every 225,000 entries at 400 members.
-- Bans and exclusions end at a switch. Their proofs are vertices of the old DAG, which a joiner cannot verify, and a server suspects
-  peers that reference an author whom it excludes.
+- Bans end at a switch.

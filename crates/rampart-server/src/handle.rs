@@ -15,7 +15,7 @@ use rampart_core::consensus::{Admission, ConsensusInput, ConsensusStatus};
 use rampart_core::ledger::control::{ControlState, DayParameters};
 use rampart_core::ledger::{CertifiedBlock, LedgerStatus, ServedBlock};
 use rampart_core::link::PeerDirectory;
-use rampart_core::protocol::{Commit, Equivocation};
+use rampart_core::protocol::{Commit, Exclusion};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::LogReader;
 use rampart_types::api::{Label, PeerCounts, ServerState};
@@ -258,11 +258,11 @@ impl ServerHandle {
         self.0.health.get_halt_reason()
     }
 
-    /// Returns the proof that excludes this server, while its exclusion lasts.
-    pub(crate) fn find_own_exclusion(&self) -> Option<Equivocation> {
+    /// Returns the exclusion of this server, while it lasts.
+    pub(crate) fn find_own_exclusion(&self) -> Option<Exclusion> {
         let (own_index, status) = (self.get_member_index()?, self.0.consensus_status.lock());
-        let proof = status.equivocations.iter().find(|it| it.first.author == own_index);
-        proof.filter(|it| it.excluded_until > status.round).cloned()
+        let exclusion = status.exclusions.iter().find(|it| it.author == own_index);
+        exclusion.filter(|it| it.excluded_until > status.round).copied()
     }
 
     /// Returns whether the server takes submissions.

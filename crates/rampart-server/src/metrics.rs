@@ -273,11 +273,7 @@ impl MetricWriter<'_> {
             ("follower_peers", "Peers that are followers", status.follower_peers.len() as u64),
             ("queued_event_bytes", "Events not yet proposed", status.queued_event_bytes as u64),
             ("pending_vertices", "Vertices that lack a parent", status.pending_vertex_count as u64),
-            (
-                "equivocators",
-                "Servers proven to have signed twice",
-                status.equivocations.len() as u64,
-            ),
+            ("equivocators", "Servers proven to have signed twice", status.exclusions.len() as u64),
         ] {
             self.write_gauge(name, help, value)?;
         }

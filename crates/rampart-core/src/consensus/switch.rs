@@ -2,6 +2,7 @@
 //!
 //! Its inputs and outputs have peer indexes, and those of the machine inside have member indexes.
 
+mod exclusions;
 mod routing;
 
 use super::{
@@ -12,6 +13,7 @@ use crate::protocol::{
     LedgerReport, LedgerRequest, MemberContext, PendingWrite, WalContents, WalWrite,
 };
 use crate::{Context, LinkEvent, Machine, Timestamp};
+use exclusions::CarriedExclusions;
 use rampart_types::{
     CertifiedState, Checkpoint, ConfigurationNumber, DayCertificate, Digest, Epoch, Federation,
     ServerIndex, ServerSet, VerifiedEvent,
@@ -75,6 +77,7 @@ pub struct ConfigurationSwitch {
     next_member: Option<Box<MemberContext>>,
     day_certificate: Option<Box<DayCertificate>>,
     evidence: Option<Checkpoint>,
+    exclusions: CarriedExclusions,
     /// The connected peers with their round trips.
     links: BTreeMap<ServerIndex, Option<Duration>>,
     /// Whether the last status is that of a machine, or outdated.
@@ -131,6 +134,7 @@ impl ConfigurationSwitch {
             next_member: None,
             day_certificate: None,
             evidence: None,
+            exclusions: CarriedExclusions::default(),
             links: BTreeMap::new(),
             needs_idle_status: !is_first_dag,
             is_writing: false,
@@ -205,7 +209,10 @@ impl ConfigurationSwitch {
         let statuses = outputs.extract_if(.., |it| matches!(it, ConsensusOutput::Status(_)));
         // Without a status, the disk counts as stale.
         let (has_confirmed_disk, is_incomplete) = match statuses.last() {
-            Some(ConsensusOutput::Status(it)) => (it.has_confirmed_disk, it.is_recovering),
+            Some(ConsensusOutput::Status(it)) => {
+                self.exclusions = CarriedExclusions::new(&it, &dag.peers);
+                (it.has_confirmed_disk, it.is_recovering)
+            }
             _ => (false, true),
         };
         self.forward_outputs(outputs);
@@ -238,8 +245,10 @@ impl ConfigurationSwitch {
             self.has_confirmed_disk |= is_unsigned;
             self.is_disk_copy &= !is_unsigned;
             let is_recovering = wal.get_signing_state().1 && !is_unsigned;
-            let write =
+            let mut write =
                 WalWrite::start_dag(self.federation.epoch.add_configuration(number), is_recovering);
+            let member = self.next_member.as_ref().expect("it has the number");
+            write.records.extend(std::mem::take(&mut self.exclusions).into_records(&member.peers));
             *wal = WalContents { records: write.records.clone(), is_incomplete: false };
             write
         };

@@ -17,6 +17,14 @@ pub struct Equivocation {
     pub excluded_until: Round,
 }
 
+/// The offences of one author. One from an earlier DAG has no proof that peers could verify (M8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Exclusion {
+    pub author: ServerIndex,
+    pub offence_count: u32,
+    pub excluded_until: Round,
+}
+
 /// What a quorum has reported about a vertex (V9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AttestationStage {
@@ -69,6 +77,8 @@ pub enum WalRecord {
     Attestation(AttestationRecord),
     /// A charge for the twin `id`. It is restored with that twin, so that a restart renews no limit.
     TwinCharge { id: VertexId, charge: TwinCharge },
+    /// The offences in earlier DAGs, repeated in every segment.
+    EarlierExclusion(Exclusion),
 }
 
 impl WalRecord {
@@ -89,6 +99,7 @@ impl WalRecord {
             Self::TwinCharge { id, .. } => id.round,
             Self::LatestVertex(_)
             | Self::Equivocation(_)
+            | Self::EarlierExclusion(_)
             | Self::SigningState { .. }
             | Self::Epoch(_) => Round(0),
         }

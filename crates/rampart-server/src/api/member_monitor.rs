@@ -69,11 +69,11 @@ fn build_report(
     let absent_ms = own.map(|_| observations.absent_ms.clone()).unwrap_or_default();
     let absent = configuration.iter_members().filter(|(_, it)| absent_ms.contains_key(&it.id));
     let absent: ServerSet = absent.map(|(index, _)| index).collect();
-    let excluded = consensus.equivocations.iter().filter(|it| {
+    let excluded = consensus.exclusions.iter().filter(|it| {
         consensus.configuration_number == configuration.number
             && it.excluded_until > consensus.round
     });
-    let failed_members = absent | excluded.map(|it| it.first.author).collect();
+    let failed_members = absent | excluded.map(|it| it.author).collect();
     let max_faulty_count = configuration.get_committee().get_max_faulty();
     let proposals = state.get_proposals().values();
     let status = MembershipStatus {

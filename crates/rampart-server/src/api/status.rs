@@ -25,8 +25,7 @@ pub(super) fn get_status(api: &Api) -> Reply {
         (federation.get_parameters(), handle.get_configuration().get_committee());
     let (consensus, ledger) = (handle.get_consensus_status(), handle.get_ledger_status());
     let checkpoint = snapshot.certificate.as_ref().map(|certificate| certificate.checkpoint);
-    let equivocators: ServerSet =
-        consensus.equivocations.iter().map(|proof| proof.first.author).collect();
+    let equivocators: ServerSet = consensus.exclusions.iter().map(|it| it.author).collect();
     // The ledger's snapshot may still describe the previous day.
     let progress = Some(ledger.day_progress)
         .filter(|progress| progress.day == snapshot.day)

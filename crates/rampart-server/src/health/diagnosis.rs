@@ -105,11 +105,11 @@ impl Diagnosis<'_> {
 
     fn check_consensus(&mut self) {
         let status = self.handle.get_consensus_status();
-        if let Some(proof) = self.handle.find_own_exclusion() {
+        if let Some(exclusion) = self.handle.find_own_exclusion() {
             let message = format!(
-                "this server's key signed two vertices of round {}, so a second process has used \
+                "this server's key signed two vertices of one round, so a second process has used \
                  it; this server is excluded and refuses submissions until round {}",
-                proof.first.round, proof.excluded_until
+                exclusion.excluded_until
             );
             self.add_cause(CauseCode::Excluded, message);
         }

@@ -18,7 +18,7 @@ use rampart_core::ledger::{
     LedgerStore, ServedBlock,
 };
 use rampart_core::link::UplinkScheduler;
-use rampart_core::protocol::{Equivocation, LedgerReport, LedgerRequest, PendingWrite, WalRecord};
+use rampart_core::protocol::{Exclusion, LedgerReport, LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Context, Timestamp};
 use rampart_storage::{AccountFile, OpenError, Storage, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
@@ -397,10 +397,10 @@ impl Simulation {
         server: ServerIndex,
         status: ConsensusStatus,
     ) -> Result<(), Violation> {
-        let get_author = |proof: &Equivocation| {
-            self.keys.get_members(status.configuration_number).get_peer(proof.first.author)
+        let get_author = |exclusion: &Exclusion| {
+            self.keys.get_members(status.configuration_number).get_peer(exclusion.author)
         };
-        let excluded_peers = status.equivocations.iter().map(get_author).collect();
+        let excluded_peers = status.exclusions.iter().map(get_author).collect();
         self.checker.observe_bans(server, status.banned_peers | excluded_peers)?;
         if status.configuration_number
             != self.get_process(server).view.consensus.configuration_number

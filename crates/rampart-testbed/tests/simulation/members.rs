@@ -3,6 +3,7 @@
 use crate::support::*;
 use rampart_core::protocol::{CoinStep, ConsensusMessage, Envelope, LedgerMessage, Message};
 use rampart_storage::Disk;
+use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, MemberChanges, Scenario, Simulation, run_scenario,
 };
@@ -366,6 +367,43 @@ fn a_joiner_reports_its_share_only_once_that_outlasts_a_power_loss() -> TestResu
     simulation.crash_server(joiner, CrashKind::PowerLoss);
     simulation.start_server(joiner)?;
     wait_for_dag(&mut simulation, build_set(2..5), 1)?;
+    simulation.converge()?;
+    Ok(())
+}
+
+#[test]
+fn an_exclusion_outlasts_switches_and_restarts_while_a_majority_knows_of_it() -> TestResult {
+    let mut scenario = create_member_scenario(7, 12);
+    let liar = ServerIndex(6);
+    scenario.liars = [(liar, vec![Behaviour::Equivocate])].into();
+    scenario.onset_round = Some(Round(30));
+    let mut simulation = start_simulation(scenario)?;
+    simulation.run_until("the founders exclude the liar", |simulation| {
+        (0..6).all(|server| get_view(simulation, server).consensus.exclusions.len() == 1)
+    })?;
+    let get_exclusion = |simulation: &Simulation| {
+        let status = &get_view(simulation, 5).consensus;
+        assert!(status.equivocations.is_empty(), "the liar has no offence in this DAG yet");
+        (
+            status.exclusions[0].author.0,
+            status.exclusions[0].offence_count,
+            status.exclusions[0].excluded_until.0,
+        )
+    };
+    change_members(&mut simulation, build_set(1..8))?;
+    wait_for_dag(&mut simulation, build_set(1..8), 1)?;
+    simulation.crash_server(ServerIndex(5), CrashKind::PowerLoss);
+    simulation.start_server(ServerIndex(5))?;
+    wait_for_dag(&mut simulation, build_set([5]), 1)?;
+    assert!(matches!(get_exclusion(&simulation), (5, 1, 3900..4096)));
+
+    change_members(&mut simulation, build_set(5..12))?;
+    wait_for_dag(&mut simulation, build_set([5]), 2)?;
+    assert_eq!(get_exclusion(&simulation), (1, 1, 0));
+    // The next offence has twice the exclusion.
+    simulation.run_until("the liar equivocates again", |simulation| {
+        get_view(simulation, 5).consensus.exclusions[0].excluded_until > Round(8192)
+    })?;
     simulation.converge()?;
     Ok(())
 }

@@ -309,6 +309,8 @@ pub struct ConsensusStatus {
     pub lateness: crate::consensus::Lateness,
     pub recent_rounds: Vec<RoundSummary>,
     pub equivocations: Vec<Equivocation>,
+    /// The latest exclusion of each author with an offence in this DAG or an earlier one.
+    pub exclusions: Vec<crate::protocol::Exclusion>,
     /// The peers whose links the driver should close and refuse.
     pub banned_peers: ServerSet,
     pub counters: ConsensusCounters,

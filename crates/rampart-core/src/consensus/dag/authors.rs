@@ -1,7 +1,7 @@
 //! What outlives garbage collection for each author: its latest vertex (R2) and its proof of
 //! equivocation (V8).
 
-use crate::protocol::{Equivocation, WalRecord};
+use crate::protocol::{Equivocation, Exclusion, WalRecord};
 use rampart_types::{Committee, MAX_JSON_INTEGER, Round, ServerIndex, ServerSet, Vertex};
 use std::sync::Arc;
 use std::{cell::Cell, collections::BTreeMap};
@@ -30,6 +30,8 @@ pub struct Authors {
     /// The number of `latest_rounds` above `network_round`, which is below `weak_quorum`.
     leading_count: usize,
     equivocations: BTreeMap<ServerIndex, Equivocation>,
+    /// Those from earlier DAGs. A proof in this one replaces its author's.
+    earlier_exclusions: BTreeMap<ServerIndex, Exclusion>,
     /// The round in which this process got each proof.
     detection_rounds: BTreeMap<ServerIndex, Round>,
     /// The last result of [`Self::get_excluded`] with its round, which most inputs need again.
@@ -47,6 +49,7 @@ impl Authors {
             network_round: Round(0),
             leading_count: 0,
             equivocations: BTreeMap::new(),
+            earlier_exclusions: BTreeMap::new(),
             detection_rounds: BTreeMap::new(),
             cached_exclusion: Cell::new(None),
         }
@@ -162,7 +165,7 @@ impl Authors {
 
     /// Returns the offence count and the end of the exclusion for a new proof that holds `version`.
     fn compute_exclusion(&self, version: &Vertex) -> (u32, Round) {
-        let count = self.equivocations.get(&version.author).map_or(0, |it| it.offence_count) + 1;
+        let count = self.find_exclusion(version.author).map_or(0, |it| it.offence_count) + 1;
         (count, version.round + compute_exclusion_rounds(count))
     }
 
@@ -181,20 +184,44 @@ impl Authors {
         self.cached_exclusion.set(None);
     }
 
+    /// Keeps the stored offences of an earlier DAG.
+    pub fn restore_exclusion(&mut self, exclusion: Exclusion) {
+        self.earlier_exclusions.insert(exclusion.author, exclusion);
+        self.cached_exclusion.set(None);
+    }
+
+    fn find_exclusion(&self, author: ServerIndex) -> Option<Exclusion> {
+        let Some(&Equivocation { offence_count, excluded_until, .. }) =
+            self.get_equivocation(author)
+        else {
+            return self.earlier_exclusions.get(&author).copied();
+        };
+        Some(Exclusion { author, offence_count, excluded_until })
+    }
+
+    /// Iterates over the latest exclusion of each author, also over those that have ended.
+    pub fn iter_exclusions(&self) -> impl Iterator<Item = Exclusion> {
+        let earlier =
+            self.earlier_exclusions.keys().filter(|it| self.get_equivocation(**it).is_none());
+        self.equivocations.keys().chain(earlier).filter_map(|author| self.find_exclusion(*author))
+    }
+
     /// Returns the authors that get no edges in `round` unless the quorum needs them.
     pub fn get_excluded(&self, round: Round) -> ServerSet {
         if let Some((_, excluded)) = self.cached_exclusion.get().filter(|(it, _)| *it == round) {
             return excluded;
         }
-        let proofs = self.equivocations.iter().filter(|(_, proof)| proof.excluded_until > round);
-        let excluded = proofs.map(|(author, _)| *author).collect();
+        let exclusions = self.iter_exclusions().filter(|it| it.excluded_until > round);
+        let excluded = exclusions.map(|it| it.author).collect();
         self.cached_exclusion.set(Some((round, excluded)));
         excluded
     }
 
-    /// Returns the round in which this server began the latest exclusion of `author`, or 0.
+    /// Returns the round in which this server began the latest exclusion of `author`. Without a
+    /// proof no round follows it, because a peer may have had no way to learn of that exclusion.
     pub fn get_exclusion_start(&self, author: ServerIndex) -> Round {
-        let proof_round = self.get_equivocation(author).map_or(Round(0), |it| it.first.round);
+        let proof_round =
+            self.get_equivocation(author).map_or(MAX_PROOF_ROUND, |it| it.first.round);
         self.detection_rounds.get(&author).map_or(proof_round, |round| proof_round.max(*round))
     }
 
@@ -211,6 +238,8 @@ impl Authors {
     /// Returns the records that each segment of the write-ahead log repeats.
     pub fn to_records(&self) -> impl Iterator<Item = WalRecord> {
         let vertices = self.latest_vertices.iter().flatten().cloned().map(WalRecord::LatestVertex);
-        vertices.chain(self.iter_equivocations().cloned().map(WalRecord::Equivocation))
+        vertices
+            .chain(self.earlier_exclusions.values().copied().map(WalRecord::EarlierExclusion))
+            .chain(self.iter_equivocations().cloned().map(WalRecord::Equivocation))
     }
 }

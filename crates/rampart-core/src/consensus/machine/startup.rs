@@ -167,6 +167,7 @@ fn replay_authors<'a>(
             WalRecord::Vertex { vertex, .. } | WalRecord::LatestVertex(vertex) => {
                 authors.observe_vertex(vertex)
             }
+            WalRecord::EarlierExclusion(exclusion) => authors.restore_exclusion(*exclusion),
             WalRecord::Equivocation(equivocation) => {
                 authors.restore_equivocation(equivocation.clone())
             }

@@ -76,6 +76,7 @@ impl Consensus {
                 .map(summarize)
                 .collect(),
             equivocations: self.view.authors.iter_equivocations().cloned().collect(),
+            exclusions: self.view.authors.iter_exclusions().collect(),
             banned_peers: self.view.peers.get_banned(),
             counters: self.effects.counters,
         };
