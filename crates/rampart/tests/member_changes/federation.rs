@@ -5,7 +5,7 @@ use crate::support::{TestCluster, wait_until};
 use rampart::cluster::{FederationSpec, PortRange, find_free_ports};
 use rampart_client::{FederationClient, SubmitOutcome};
 use rampart_types::api::Receipt;
-use rampart_types::{EventKind, crypto::AccountSigner};
+use rampart_types::{EventKind, Position, crypto::AccountSigner};
 use serde_json::Value;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -69,6 +69,11 @@ impl TestFederation {
 
     /// Creates the home of a joiner with the further `options` of `init`, and starts it.
     pub fn start_joiner(&mut self, index: usize, options: &str) {
+        self.create_joiner(index, options);
+        self.start_server(index);
+    }
+
+    pub fn create_joiner(&self, index: usize, options: &str) {
         let port = usize::from(self.ports.base_port) + 2 * index;
         let addresses =
             format!("--address 127.0.0.1:{port} --api-listen-address 127.0.0.1:{}", port + 1);
@@ -78,7 +83,6 @@ impl TestFederation {
                 .trim(),
         )
         .expect_success();
-        self.start_server(index);
     }
 
     pub fn start_server(&mut self, index: usize) {
@@ -114,7 +118,7 @@ impl TestFederation {
         status
     }
 
-    pub fn wait_for_position(&self, index: usize, position: rampart_types::Position) {
+    pub fn wait_for_position(&self, index: usize, position: Position) {
         wait_until(&format!("server {index} serves position {position}"), || {
             let status = self.wait_for_status(index, "state", "current");
             status["committed_position"].as_u64() >= Some(position.0)
@@ -192,6 +196,28 @@ impl TestFederation {
         .unwrap();
     }
 
+    /// Reads the log with a new client that has only the genesis, and checks that each of `receipts`
+    /// verifies and has exactly its entry. Returns the number of committees that have signed them.
+    pub fn verify_receipts(&self, receipts: &[(Instant, Receipt)]) -> usize {
+        let client = self.create_client();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (mut feed, mut entries) = (client.follow_feed(Position(1)), BTreeMap::new());
+        let last_position = receipts.iter().map(|(_, it)| it.entry.position).max().unwrap();
+        while feed.get_next_position() <= last_position {
+            for entry in runtime.block_on(feed.read_entries()).unwrap() {
+                assert_eq!(entry.position, Position(entries.len() as u64 + 1));
+                assert_eq!(entries.insert(entry.get_id(), entry), None);
+            }
+        }
+        let mut committees = BTreeSet::new();
+        for (_, receipt) in receipts {
+            let entry = client.get_verifier().verify_receipt(receipt).unwrap();
+            assert_eq!(entries.get(&entry.get_id()), Some(&entry));
+            committees.insert(receipt.certificate.checkpoint.committee_digest);
+        }
+        committees.len()
+    }
+
     /// Returns a client of all servers that has only the genesis.
     pub fn create_client(&self) -> FederationClient {
         FederationClient::new(self.cluster.federation.clone(), self.urls.clone()).unwrap()
@@ -207,24 +233,34 @@ pub struct Load {
 
 impl Load {
     pub fn start(client: FederationClient) -> Self {
+        Self::start_with_batches(client, 1)
+    }
+
+    pub fn start_with_batches(client: FederationClient, batch_size: usize) -> Self {
         let is_stopped = Arc::new(AtomicBool::new(false));
         let saved_count = Arc::new(AtomicUsize::new(0));
         let (should_stop, counter) = (is_stopped.clone(), saved_count.clone());
         let submit_events = async move {
             let (signer, mut receipts) = (AccountSigner::for_test_account(0), Vec::new());
             while !should_stop.load(Relaxed) {
-                let Ok(event) = client.sign_event(&signer, EventKind::Vote, b"x").await else {
-                    continue;
-                };
+                let mut events = Vec::new();
+                while events.len() < batch_size && !should_stop.load(Relaxed) {
+                    events.extend(client.sign_event(&signer, EventKind::Vote, b"x").await);
+                }
                 let deadline = Instant::now() + crate::support::TIMEOUT;
-                receipts.push(loop {
-                    match client.submit(&event).await {
+                while !events.is_empty() {
+                    let mut outcomes = client.submit_bulk(&events).await.into_iter();
+                    events.retain(|_| match outcomes.next().unwrap() {
                         SubmitOutcome::Saved(saved) => {
-                            break (Instant::now(), saved.build_receipt());
+                            receipts.push((Instant::now(), saved.build_receipt()));
+                            false
                         }
-                        outcome => assert!(Instant::now() < deadline, "{outcome:?}"),
-                    }
-                });
+                        outcome => {
+                            assert!(Instant::now() < deadline, "{outcome:?}");
+                            true
+                        }
+                    });
+                }
                 counter.fetch_add(1, Relaxed);
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }

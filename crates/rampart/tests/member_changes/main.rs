@@ -5,13 +5,13 @@ mod federation;
 #[path = "../api_cluster/mock_server.rs"]
 mod mock_server;
 mod policies;
+mod pruning;
 mod retired_keys;
 #[path = "../support/mod.rs"]
 mod support;
 
 use federation::{Load, TestFederation};
-use rampart_types::Position;
-use std::{collections::BTreeSet, fs};
+use std::fs;
 use support::mirror::{TestMirror, save_event};
 use support::wait_until;
 
@@ -77,23 +77,7 @@ fn four_servers_become_seven_then_four_then_a_disjoint_set_under_load() {
     let pause = receipts.windows(2).map(|it| it[1].0 - it[0].0).max().unwrap();
     println!("{} receipts, at most {pause:?} apart", receipts.len());
 
-    let client = federation.create_client();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let (mut feed, mut entries) = (client.follow_feed(Position(1)), Vec::new());
-    let last_position = receipts.last().unwrap().1.entry.position;
-    while feed.get_next_position() <= last_position {
-        entries.extend(runtime.block_on(feed.read_entries()).unwrap());
-    }
-    let mut committees = BTreeSet::new();
-    for (_, receipt) in &receipts {
-        let entry = client.get_verifier().verify_receipt(receipt).unwrap();
-        assert_eq!(
-            entries.iter().filter(|it| it.get_id() == entry.get_id()).collect::<Vec<_>>(),
-            [&entry]
-        );
-        committees.insert(receipt.certificate.checkpoint.committee_digest);
-    }
-    assert_eq!(committees.len(), 4);
+    assert_eq!(federation.verify_receipts(&receipts), 4);
     federation.kill(10);
     federation.run_as(10, "audit").expect_success();
     // A joiner and a removed founder have no `keys/server.json`.
