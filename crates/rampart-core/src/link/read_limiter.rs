@@ -25,6 +25,8 @@ const MAX_GUARANTEED_LINK_SHARES: f64 = 1.25;
 const TOTAL_SHARE_OF_AUTHOR_RATES: f64 = 0.8;
 /// The limit on that total in small committees and on slow links.
 const MAX_TOTAL_SHARE_OF_DOWNLINK: f64 = 0.85;
+/// The burst of that total. With 1 s, the onset of a flood fills the downlink's queue for several rounds.
+const TOTAL_BURST_SECONDS: f64 = 0.25;
 /// Divides a follower's rates of bytes (U6). Honest peers send it only replies and control messages.
 const FOLLOWER_DIVISOR: f64 = 8.0;
 /// The unused shares of the guaranteed burst at which a flood starts and ends.
@@ -44,11 +46,12 @@ pub struct ReadRates {
     pub shortest_round: Duration,
 }
 
-/// The guarantees and the total of one resource. The total's burst is one second.
+/// The guarantees and the total of one resource.
 struct SharedLimit {
     guarantees: Vec<TokenBucket>,
     guaranteed_burst: usize,
     total: TokenBucket,
+    total_burst_seconds: f64,
 }
 
 impl SharedLimit {
@@ -57,7 +60,11 @@ impl SharedLimit {
     }
 
     fn get_total_balance(&self, now: Timestamp) -> usize {
-        self.total.get_balance(self.total.get_bytes_per_second() as usize, now)
+        self.total.get_balance(self.get_total_burst(), now)
+    }
+
+    fn get_total_burst(&self) -> usize {
+        (self.total.get_bytes_per_second() * self.total_burst_seconds) as usize
     }
 
     fn has_capacity(&self, peer: ServerIndex, now: Timestamp) -> bool {
@@ -75,7 +82,7 @@ impl SharedLimit {
 
     /// Charges traffic that is read in any case. Above the total it counts for at most one more second.
     fn charge_total(&mut self, amount: usize, now: Timestamp) {
-        let max_debt = 2 * self.total.get_bytes_per_second() as usize;
+        let max_debt = self.get_total_burst() + self.total.get_bytes_per_second() as usize;
         self.total.spend(amount.min(self.total.get_balance(max_debt, now)), now);
     }
 }
@@ -96,11 +103,13 @@ impl ReadLimiter {
     /// Starts with full buckets.
     pub fn new(rates: ReadRates) -> Self {
         let ReadRates { server_count, shortest_round, .. } = rates;
-        let create_limit = |guaranteed_rate, guaranteed_burst, total_rate| SharedLimit {
-            guarantees: vec![TokenBucket::new(guaranteed_rate); server_count],
-            guaranteed_burst,
-            total: TokenBucket::new(total_rate),
-        };
+        let create_limit =
+            |guaranteed_rate, guaranteed_burst, total_rate, total_burst_seconds| SharedLimit {
+                guarantees: vec![TokenBucket::new(guaranteed_rate); server_count],
+                guaranteed_burst,
+                total: TokenBucket::new(total_rate),
+                total_burst_seconds,
+            };
         let operation_rate = OPERATIONS_PER_ROUND / shortest_round.as_secs_f64();
         let total_operation_rate =
             operation_rate * server_count as f64 / 2.0 + SPARE_OPERATIONS_PER_SECOND;
@@ -113,8 +122,18 @@ impl ReadLimiter {
             ((author_rate + control_rate) * server_count as f64 * TOTAL_SHARE_OF_AUTHOR_RATES)
                 .min(link_rate * MAX_TOTAL_SHARE_OF_DOWNLINK);
         Self {
-            operations: create_limit(operation_rate, OPERATION_BURST_COUNT, total_operation_rate),
-            bytes: create_limit(byte_rate, 2 * byte_rate as usize, total_byte_rate),
+            operations: create_limit(
+                operation_rate,
+                OPERATION_BURST_COUNT,
+                total_operation_rate,
+                1.0,
+            ),
+            bytes: create_limit(
+                byte_rate,
+                2 * byte_rate as usize,
+                total_byte_rate,
+                TOTAL_BURST_SECONDS,
+            ),
             reply_credits: vec![ReplyBytes::default(); server_count],
             unrequested: vec![TokenBucket::new(byte_rate); server_count],
             is_follower: false,
@@ -164,14 +183,14 @@ impl ReadLimiter {
     /// Returns whether `peer` has used most of its guaranteed burst, and all peers most of the total's.
     /// If it `was_flooding`, that holds until most of its own burst is back.
     pub fn is_flooding(&self, peer: ServerIndex, was_flooding: bool, now: Timestamp) -> bool {
-        let SharedLimit { guarantees, guaranteed_burst, total } = &self.bytes;
+        let SharedLimit { guarantees, guaranteed_burst, .. } = &self.bytes;
         let share = FLOODING_BALANCE_SHARES[usize::from(was_flooding)];
         let balance = guarantees[peer.as_usize()].get_balance(*guaranteed_burst, now);
         (balance as f64) < *guaranteed_burst as f64 * share
             && (was_flooding
                 || !self.is_follower
                     && (self.bytes.get_total_balance(now) as f64)
-                        < total.get_bytes_per_second() * share)
+                        < self.bytes.get_total_burst() as f64 * share)
     }
 
     /// Charges one frame of `peer`.

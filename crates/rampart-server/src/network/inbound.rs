@@ -142,6 +142,11 @@ impl Inbound {
         self.consensus_inputs.push(ConsensusInput::UplinkUsed(byte_count).into());
     }
 
+    /// Tells consensus with the next [`Self::flush_inputs`] that `peer` is flooding.
+    pub fn push_flood(&mut self, peer: ServerIndex) {
+        self.consensus_inputs.push(ConsensusInput::Flooding(peer).into());
+    }
+
     /// Adds a link event for both machines to the next [`Self::flush_inputs`].
     pub fn push_link_event(&mut self, peer: ServerIndex, event: LinkEvent) {
         self.consensus_inputs.push(ConsensusInput::Link { peer, event }.into());

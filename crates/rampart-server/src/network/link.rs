@@ -300,6 +300,9 @@ impl Link {
         if std::mem::replace(&mut self.is_flooding, is_flooding) != is_flooding {
             resize_receive_buffer((&self.socket).into(), context.settings.read_rates, is_flooding)?;
         }
+        if is_flooding {
+            context.inbound.push_flood(self.peer);
+        }
         let mut ciphertext = &context.read_buffer[..byte_count];
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {

@@ -4,8 +4,9 @@
 
 use super::simulation::{Action, Task};
 use super::{Simulation, network::Transmission};
-use rampart_core::{consensus::ConsensusConfig, link::ReadLimiter};
-use rampart_types::{Federation, ServerIndex};
+use rampart_core::consensus::{ConsensusConfig, ConsensusInput};
+use rampart_core::link::ReadLimiter;
+use rampart_types::{Federation, ServerIndex, ServerSet};
 use std::{collections::VecDeque, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -13,6 +14,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The limiter of one process, and the writes that it delays.
 pub struct ReadLimits {
     pub limiter: ReadLimiter,
+    flooding_peers: ServerSet,
     /// Each throttled sender with its writes and their send times. The longest wait is first.
     waiting: VecDeque<(ServerIndex, VecDeque<(Transmission, Duration)>)>,
 }
@@ -20,7 +22,7 @@ pub struct ReadLimits {
 impl ReadLimits {
     pub fn new(federation: &Federation, config: &ConsensusConfig) -> Self {
         let limiter = ReadLimiter::new(config.compute_read_rates(federation));
-        Self { limiter, waiting: VecDeque::new() }
+        Self { limiter, flooding_peers: ServerSet::EMPTY, waiting: VecDeque::new() }
     }
 
     fn try_read(&mut self, transmission: &mut Transmission, now: Duration) -> bool {
@@ -41,6 +43,18 @@ impl ReadLimits {
 }
 
 impl Simulation {
+    /// Tells the consensus of the running `server` if `sender`, whose write it has read, is flooding.
+    pub(super) fn report_flood(&mut self, server: ServerIndex, sender: ServerIndex) {
+        let now = self.get_time();
+        let Some(limits) = &mut self.get_process(server).read_limits else { return };
+        if limits.limiter.is_flooding(sender, limits.flooding_peers.contains(sender), now) {
+            limits.flooding_peers.insert(sender);
+            self.push_consensus_input(server, ConsensusInput::Flooding(sender));
+        } else {
+            limits.flooding_peers.remove(sender);
+        }
+    }
+
     /// Returns `transmission` if its running recipient reads it now, and queues it otherwise.
     pub(super) fn limit_read(
         &mut self,

@@ -260,6 +260,7 @@ impl Simulation {
             transmission.is_postponed = true;
             return self.queue.push(arrival, Action::Deliver { transmission, sent_at });
         }
+        self.report_flood(recipient, sender);
         self.add_work(recipient, Work::Transfer { byte_count: transmission.byte_count });
         for OutgoingMessage { payload, byte_count, .. } in transmission.messages {
             let message = Rc::unwrap_or_clone(payload);

@@ -104,7 +104,7 @@ fn commits_take_under_25_rounds_with_a_slow_server_beside_a_liar_that_acknowledg
 fn commits_take_under_5_seconds_while_liars_with_faster_links_flood() {
     let arguments = "--rate 900 --seconds 10 --byzantine-link-factor 10";
     let attack = "--behaviour flood,flood-forwards,bad-shares";
-    assert_latency_of_seeds(arguments, attack, 0..4, 3);
+    assert_latency_of_seeds(arguments, attack, 0..4, 0);
 }
 
 #[test]

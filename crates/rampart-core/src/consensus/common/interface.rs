@@ -150,6 +150,8 @@ pub enum ConsensusInput {
     CpuWait(Duration),
     /// This many further bytes of replies have delayed own batches on the uplink.
     UplinkUsed(usize),
+    /// The driver has read from a peer for which `ReadLimiter::is_flooding` holds.
+    Flooding(ServerIndex),
     /// The busy time since the previous such input.
     Busy(BusyTime),
 }

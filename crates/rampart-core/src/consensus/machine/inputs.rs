@@ -41,6 +41,7 @@ impl Consensus {
             ConsensusInput::UplinkUsed(byte_count) => {
                 self.mempool.charge_uplink(&self.view, byte_count)
             }
+            ConsensusInput::Flooding(peer) => self.proposer.observe_flood(peer, self.view.now),
             ConsensusInput::Busy(busy_time) => self.follower_mode.add_busy_time(busy_time),
             ConsensusInput::Verified(result) => self.handle_verification(result),
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {

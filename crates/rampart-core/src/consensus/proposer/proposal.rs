@@ -96,6 +96,11 @@ impl Proposer {
         self.quorum_wait.observe_activity(peer, now);
     }
 
+    /// Notes that `peer` exceeds the limits on reads at `now`.
+    pub fn observe_flood(&mut self, peer: ServerIndex, now: Timestamp) {
+        self.suspicion.observe_flood(peer, now);
+    }
+
     /// Notes that `peer` has requested vertices of `authors`.
     pub fn observe_request(&mut self, peer: ServerIndex, authors: ServerSet) {
         if !(authors & self.get_avoided()).is_empty() {

@@ -1,11 +1,12 @@
 //! Finds the authors whose vertices most peers would have to fetch (V7). The result affects only
 //! which optional edges this server chooses.
 
+use crate::Timestamp;
 use crate::consensus::attestation::is_heavy;
 use crate::consensus::common::View;
 use crate::consensus::dag::NodeSet;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The score for a vertex that had to be fetched, is heavy, or references an excluded author.
 /// A timely vertex from its author removes one point.
@@ -16,6 +17,8 @@ const GOSSIP_ROUND_COUNT: u64 = 1;
 const MAX_SCORE: u8 = 8 * FETCH_POINTS;
 /// The inverse of the share of the servers whose requests in one round make this server a main source.
 const REQUESTER_DIVISOR: usize = 16;
+/// The time for which one read from a flooder gets it reported. It exceeds the pause between two such reads.
+const FLOOD_REPORT_DURATION: Duration = Duration::from_secs(2);
 
 /// What one author has sent to this server.
 #[derive(Clone, Default)]
@@ -28,6 +31,7 @@ struct AuthorState {
     request_count: usize,
     /// The servers without an edge to the author, when this server last was a main source.
     lacking_count: u16,
+    flooding_until: Timestamp,
 }
 
 impl AuthorState {
@@ -119,6 +123,12 @@ impl Suspicion {
         }
     }
 
+    /// Reports `peer`, which exceeds the limits on reads. Its vertices then reach each server at another
+    /// time, and the fetches slow the rounds until they are timely enough to earn no score.
+    pub fn observe_flood(&mut self, peer: ServerIndex, now: Timestamp) {
+        self.authors[peer.as_usize()].flooding_until = now + FLOOD_REPORT_DURATION;
+    }
+
     /// Notes that a peer has requested vertices of `authors`.
     pub fn observe_request(&mut self, authors: ServerSet) {
         for author in authors.iter() {
@@ -157,12 +167,14 @@ impl Suspicion {
         }
     }
 
-    /// Returns the report for the proposal of `round`: the excluded authors, those with a score, and
+    /// Returns the report for the proposal of `round`: the excluded authors, those with a score, flooders, and
     /// those without a vertex in the two rounds below, whose next one may have a hidden history.
     pub fn build_report(&self, view: &View, round: Round) -> ServerSet {
         let present = view.dag.get_authors(round - 1) | view.dag.get_authors(round - 2);
         let is_suspected = |author: &ServerIndex| {
-            self.authors[author.as_usize()].score > 0
+            let state = &self.authors[author.as_usize()];
+            state.score > 0
+                || view.now < state.flooding_until
                 || round > Round(2) && !present.contains(*author)
         };
         view.get_other_servers().iter().filter(is_suspected).collect::<ServerSet>()

@@ -67,10 +67,12 @@ impl ConfigurationSwitch {
                 (*sender, *message) =
                     (member, std::mem::replace(message, ConsensusMessage::DiskLost).remove_tag());
             }
-            ConsensusInput::Link { peer, .. } => match dag.peers.find_member(*peer) {
-                Some(member) => *peer = member,
-                None => return,
-            },
+            ConsensusInput::Link { peer, .. } | ConsensusInput::Flooding(peer) => {
+                match dag.peers.find_member(*peer) {
+                    Some(member) => *peer = member,
+                    None => return,
+                }
+            }
             _ => {}
         }
         dag.machine.handle_input(now, input);

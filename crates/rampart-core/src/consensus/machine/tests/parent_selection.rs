@@ -151,6 +151,18 @@ fn reports_an_author_until_it_has_sent_16_vertices_after_a_fetched_one() {
 }
 
 #[test]
+fn reports_a_timely_author_for_2_seconds_after_it_has_exceeded_the_limits_on_reads() {
+    let mut proposer = TestProposer::new();
+    proposer.server.handle_input(proposer.now, ConsensusInput::Flooding(SUSPECT));
+    let (end, mut vertices) = (proposer.now + Duration::from_secs(2), Vec::new());
+    for _ in 0..12 {
+        vertices = proposer.fixture.sign_round(&vertices);
+        let suspected = proposer.propose_after(&vertices).unwrap().suspected;
+        assert_eq!(suspected.contains(SUSPECT), proposer.now < end);
+    }
+}
+
+#[test]
 fn reports_no_timely_author_whose_vertex_another_peer_has_sent_first() {
     let mut proposer = TestProposer::new();
     let vertices = proposer.fixture.sign_round(&[]);
