@@ -6,7 +6,7 @@ use rampart_client::ServerClient;
 use rampart_server::stores::{HistorySource, StoreUrl};
 use rampart_server::{Config, Home};
 use rampart_types::Position;
-use rampart_types::api::{CauseCode, ReceiptVerifier};
+use rampart_types::api::{CauseCode, DiskLimit, ReceiptVerifier};
 use std::fs;
 
 pub fn restart_with(cluster: &mut TestCluster, server: usize, update: impl FnOnce(&mut Config)) {
@@ -212,4 +212,56 @@ fn an_audit_starts_at_genesis_with_an_export_or_an_archive() {
     }
     run_audit(&format!("--history {}", format_url(&cluster, "server-0")))
         .expect_failure(1, "no exported segment");
+}
+
+/// Fault case 4 of the design: too few shards remain, and only an export has the entries.
+#[test]
+fn pruned_segments_are_exported_audited_and_restored_after_the_loss_of_all_shards() {
+    let mut cluster = start_cluster();
+    for server in 0..4 {
+        let url = format_url(&cluster, &format!("shards-{server}"));
+        restart_with(&mut cluster, server, |config| {
+            (config.max_disk_bytes, config.shard_store_url) = (Some(DiskLimit::Bytes(1)), Some(url))
+        });
+    }
+    let position = save_post(&cluster);
+    let directory = cluster.get_directory().to_owned();
+    let probe = Probe::new(&cluster, 0);
+    std::thread::scope(|scope| {
+        let audit_until_pruned = scope.spawn(|| {
+            let run_audit =
+                || run_rampart(&directory, "audit --json --home server-1").expect_json(0);
+            wait_until("an audit starts at a snapshot", || {
+                run_audit()["first_position"].as_u64() > Some(1)
+            });
+        });
+        register_accounts(&cluster, 10..4990);
+        register_accounts(&cluster, 5010..7000);
+        audit_until_pruned.join().unwrap();
+    });
+    for probe in (0..4).map(|server| Probe::new(&cluster, server)) {
+        wait_until("the first segments are pruned", || {
+            probe.fetch_status().body.history.first_indexed_position > Position(600)
+        });
+    }
+    let url = format_url(&cluster, "export");
+    restart_with(&mut cluster, 0, |config| config.export_url = Some(url.clone()));
+    wait_for_export(&url, probe.fetch_status().body.history.sealed_position);
+    let report = run_rampart(&directory, &format!("audit --json --home server-1 --history {url}"));
+    assert_eq!(report.expect_json(0)["first_position"], 1);
+
+    for server in 0..4 {
+        cluster.kill(server);
+        fs::remove_file(directory.join(format!("shards-{server}/shard-0-0"))).unwrap();
+    }
+    let arguments = format!("storage import {url} --home server-1 --segment 0 --all-fragments");
+    run_rampart(&directory, &arguments).expect_success();
+    (0..4).for_each(|server| cluster.start_server(server));
+    wait_until("all members have repaired their shards", || {
+        (0..4).all(|server| directory.join(format!("shards-{server}/shard-0-0")).exists())
+    });
+    let entries = HistorySource::open(&cluster.get_url(3), &cluster.federation)
+        .unwrap()
+        .read_entries(position);
+    assert_eq!(entries.unwrap()[0].get_event().unwrap().get_body(), b"hello");
 }
