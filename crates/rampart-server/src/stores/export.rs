@@ -108,7 +108,7 @@ impl SegmentWriter {
     fn create(store: &dyn ObjectStore, name: &SegmentName) -> io::Result<Self> {
         // Most bytes are keys and signatures, so higher levels gain little.
         let sink = ObjectSink(store.create_object(&name.to_string())?);
-        let mut encoder = GzEncoder::new(sink, Compression::new(2));
+        let mut encoder = GzEncoder::new(sink, Compression::fast());
         encoder.write_all(&[EXPORT_VERSION]).map(|()| Self(encoder))
     }
 
