@@ -23,7 +23,7 @@ The causes below come from the histories and metrics of those runs.
 6. **Under `flood`, rounds took 0.8 s with idle processors.** That is the rate at which the limits on reads pass the liars' traffic. The probable cause: their vertices reach each server at another time, and the fetches slow the
    rounds until those vertices are timely and earn no score. The model shows such rounds only at the onset.
 
-Wrong guesses: no honest link was limited by its receive window, so the MTU of 60,000 bytes and U5 are not the cause. The slow servers already skipped most signatures.
+The slow servers already skipped most signatures, so verification was a wrong guess.
 
 **1,000 servers** had no such mechanism. The hosts were saturated, so rounds took 0.68 s and a commit about 5 s. That is the target of the storage window, which closed in most rounds. Clients also repeated events, and 11,000 of 28,000 executed events a second were duplicates.
 
@@ -52,6 +52,23 @@ With 7% instead of 5%, about a third of the others' time, the p99.9 is 4.1 s, an
 
 The memory of floods, the split requests, the rotation and the credit of paused peers have unit tests, but no measured gain of their own. The model has no paused links, and a committee that it runs in a minute fits a source's burst.
 
+## 400 real servers, with the first changes
+
+Commit `4d900e0e` lacks the reports of flooders, the shorter burst and the floor of U5. Its hosts had no AVX-512 IFMA, and a server took 0.94 core without liars instead of 0.67. So these runs, one each, do not compare with the earlier ones.
+
+| At peak | p50, s | p99 | Receipt's p99 | Refused |
+|---|---|---|---|---|
+| No liars; 24 followers | 2.8 | 4.2 | 2.5 | 0.13% |
+| `flood-within-rules` | 19 | Infinite | 13.5 | 35% |
+| That, `request-large-batches`, `batch-for-quorum` and `delay-acks` | 4.6 | 8.4 | 6.9 | 16% |
+| `flood,flood-forwards,bad-shares` | 8.2 | 14.8 | 13.5 | 51% |
+
+- No server received over 1.4 times the median number of vertices under `flood-within-rules`, against 2.7 before. A relay took 15 KB/s instead of 29, but at half of the saved load.
+- In that run, two servers of one host lagged by 3 s before the onset and by 20 s after it, with 1.6 cores each. Batches that needed every honest server expired.
+- **U5 was a cause after all.** The first analysis had checked only honest links. A buffer of 12.5 KB is below these hosts' segments of 60 KB, and 12 to 24% of the liars' links had been silent for 2 to 10 s.
+  Their vertices and batches then had to be fetched. On loopback, that buffer passes 67 KB/s with pauses, and a buffer of one segment 6.5 MB/s. The buffer now holds at least one segment.
+- `flood-within-rules` exceeds the guarantee on reads by about 5% at 400 servers (calculated), so it is throttled too.
+
 ## Rejected
 
 | Option | Result |
@@ -59,6 +76,7 @@ The memory of floods, the split requests, the rotation and the credit of paused 
 | Longer rounds while over `f` batches lack their quorum | Refusals fell from 21 to 12%, but only by avoiding retries. Beside the longer timeout it gained nothing |
 | Twice the acknowledgement window after a timely majority | No gain |
 | A flood suspends its origin's reservation | Honest hot origins were refused in two tests of overload |
+| A guarantee of `1.5 a` instead of `1.3 a`, which would not throttle `flood-within-rules` | Flooders then take over a third of the downlink, and other liars can still exceed it |
 | A guaranteed burst of 1 s instead of 2 s | Up to 0.7 s at 40 servers. One maximum batch and a forward would mark an honest author as a flooder (calculated) |
 | Spreading the requests for vertices in committees of up to 32 | No gain; a round fits one source's burst |
 | A ban for oversized forwards | Not built. It stops only liars that send them |

@@ -3,7 +3,7 @@
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, SharedMessage, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
-use super::tcp::{read_retransmitted_bytes, resize_receive_buffer};
+use super::tcp::{read_tcp_info, resize_receive_buffer};
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use rampart_core::link::{ReadLimiter, UplinkScheduler};
@@ -193,7 +193,7 @@ impl Link {
         if context.now < self.retransmission_check_at {
             return Ok(());
         }
-        let total_bytes = read_retransmitted_bytes(&self.socket)?;
+        let total_bytes = read_tcp_info(&socket2::SockRef::from(&self.socket))?.retransmitted_bytes;
         let byte_count =
             total_bytes - std::mem::replace(&mut self.retransmitted_bytes, total_bytes);
         if byte_count == 0 {

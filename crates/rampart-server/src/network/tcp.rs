@@ -1,6 +1,5 @@
 //! The options and statistics of a link's TCP socket.
 
-use mio::net::TcpStream;
 use rampart_core::link::ReadRates;
 use std::io;
 
@@ -31,7 +30,9 @@ pub(super) fn resize_receive_buffer(
         return Ok(());
     }
     let seconds = RECEIVE_BUFFER_SECONDS[usize::from(!is_flooding)];
-    socket.set_recv_buffer_size((peer_rate.max(MIN_BUFFERED_BYTES_PER_SECOND) * seconds) as usize)
+    let byte_count = (peer_rate.max(MIN_BUFFERED_BYTES_PER_SECOND) * seconds) as usize;
+    // A buffer below one segment drops segments, and the link then pauses for retransmission timeouts.
+    socket.set_recv_buffer_size(byte_count.max(read_tcp_info(&socket)?.max_segment_bytes))
 }
 
 /// Sets the options of a connected `socket`.
@@ -49,10 +50,18 @@ pub(super) fn configure_socket(socket: socket2::SockRef<'_>, rates: ReadRates) -
     socket.set_tcp_nodelay(true)
 }
 
-/// Returns the payload bytes that the kernel has retransmitted on `socket`.
+/// The kernel's values for one connection.
+#[derive(Default)]
+pub(super) struct TcpInfo {
+    /// The payload bytes that it has retransmitted.
+    pub retransmitted_bytes: u64,
+    /// The largest segment that the peer may send.
+    max_segment_bytes: usize,
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-pub(super) fn read_retransmitted_bytes(socket: &TcpStream) -> io::Result<u64> {
+pub(super) fn read_tcp_info(socket: &socket2::Socket) -> io::Result<TcpInfo> {
     use std::os::fd::AsRawFd;
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes to it.
@@ -60,16 +69,19 @@ pub(super) fn read_retransmitted_bytes(socket: &TcpStream) -> io::Result<u64> {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
         match libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length) {
-            0 => Ok(info.tcpi_bytes_retrans),
+            0 => Ok(TcpInfo {
+                retransmitted_bytes: info.tcpi_bytes_retrans,
+                max_segment_bytes: info.tcpi_advmss as usize,
+            }),
             _ => Err(io::Error::last_os_error()),
         }
     }
 }
 
-/// Returns 0, because only Linux reports retransmitted bytes in this way.
+/// Returns zeros, because only Linux reports these values in this way.
 #[cfg(not(target_os = "linux"))]
-pub(super) fn read_retransmitted_bytes(_: &TcpStream) -> io::Result<u64> {
-    Ok(0)
+pub(super) fn read_tcp_info(_: &socket2::Socket) -> io::Result<TcpInfo> {
+    Ok(TcpInfo::default())
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -78,19 +90,36 @@ mod tests {
     use socket2::{Domain, Socket, Type};
     use std::time::Duration;
 
+    fn build_rates(server_count: usize) -> ReadRates {
+        let round_interval = Duration::from_millis(200);
+        ReadRates {
+            server_count,
+            download_bytes_per_second: 25e6,
+            author_bytes_per_second: 0.0,
+            round_interval,
+            shortest_round: round_interval,
+        }
+    }
+
+    #[test]
+    fn the_receive_buffer_of_a_flooder_is_small_but_holds_one_segment() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let [small_bytes, large_bytes] = [1460, 30_000].map(|segment_bytes| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.set_tcp_mss(segment_bytes).unwrap();
+            socket.connect(&listener.local_addr().unwrap().into()).unwrap();
+            resize_receive_buffer((&socket).into(), build_rates(400), true).unwrap();
+            socket.recv_buffer_size().unwrap()
+        });
+        assert!(small_bytes == 12_500 && large_bytes > 59_000, "{small_bytes}, {large_bytes}");
+    }
+
     #[test]
     fn sockets_use_reno_unless_each_peer_has_a_high_rate() {
         let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         let [large_committee_name, small_committee_name] = [400, 4].map(|server_count| {
-            let (socket, round_interval) = (create_socket(), Duration::from_millis(200));
-            let rates = ReadRates {
-                server_count,
-                download_bytes_per_second: 25e6,
-                author_bytes_per_second: 0.0,
-                round_interval,
-                shortest_round: round_interval,
-            };
-            configure_socket((&socket).into(), rates).unwrap();
+            let socket = create_socket();
+            configure_socket((&socket).into(), build_rates(server_count)).unwrap();
             socket.tcp_congestion().unwrap()
         });
         assert!(large_committee_name.starts_with(b"reno"));

@@ -123,6 +123,7 @@ impl TestServer {
                         self.messages.push((sender, message))
                     }
                     ConsensusInput::Link { peer, event } => self.link_events.push((peer, event)),
+                    ConsensusInput::Flooding(_) => {}
                     input => panic!("the network produced {input:?}"),
                 }
             }
