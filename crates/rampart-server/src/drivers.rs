@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rampart_core::consensus::{BusyTime, ConsensusInput, ConsensusOutput, VerificationJob};
 use rampart_core::ledger::{HaltReason, JobKind, LedgerInput, LedgerJob, LedgerOutput};
-use rampart_core::link::PeerDirectory;
+use rampart_core::link::{CpuState, PeerDirectory};
 use rampart_core::protocol::{LedgerRequest, PendingWrite, WalRecord};
 use rampart_core::{Machine, Timestamp};
 use rampart_storage::{LogMaintenance, Wal};
@@ -307,7 +307,8 @@ impl Drivers {
                 JobKind::Download => job.run(&shared.context),
                 JobKind::History => run_sealing_job(job).0,
                 JobKind::Encoding | JobKind::OverdueEncoding => {
-                    let is_short_of_cpu_time = shared.consensus_status.lock().is_follower;
+                    let is_short_of_cpu_time =
+                        shared.consensus_status.lock().cpu_state != CpuState::Sufficient;
                     let is_overdue = kind == JobKind::OverdueEncoding;
                     scheduler.run_job(
                         move || run_sealing_job(job),
