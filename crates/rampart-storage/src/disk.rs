@@ -46,6 +46,9 @@ pub trait DiskFile: Send + Sync {
     /// [`io::ErrorKind::InvalidData`] if a page is unreadable, as after a media or checksum error.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Starts to load `range` into the page cache, without a wait. A later read reports any error.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Writes all of `bytes` at `offset`. A failed call may have written a part. A write of a part of
     /// an unreadable page fails like a read, and one of the whole page makes it readable.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

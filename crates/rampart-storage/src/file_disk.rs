@@ -233,6 +233,14 @@ impl DiskFile for OpenFile {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: Range<u64>) {
+        use rustix::fs::{Advice, fadvise};
+        if let Some(length) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+            let _ = fadvise(&self.file, range.start, Some(length), Advice::WillNeed);
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(add_context("write", &self.path))
     }

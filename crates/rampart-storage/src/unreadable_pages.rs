@@ -177,6 +177,10 @@ impl DiskFile for ZeroFillFile {
         Ok(bytes)
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.file.prefetch_range(range)
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.retry_write(offset, bytes.len(), || self.file.write_at(offset, bytes))
     }

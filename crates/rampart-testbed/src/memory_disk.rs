@@ -26,6 +26,7 @@ struct DiskState {
     operation_count: u64,
     sync_count: u64,
     read_count: u64,
+    prefetch_count: u64,
     read_bytes: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -119,6 +120,11 @@ impl MemoryDisk {
     /// Returns the number of successful reads.
     pub fn get_read_count(&self) -> u64 {
         self.0.lock().read_count
+    }
+
+    /// Returns the number of announced reads.
+    pub fn get_prefetch_count(&self) -> u64 {
+        self.0.lock().prefetch_count
     }
 
     /// Returns the total length of all successful reads.
@@ -422,6 +428,10 @@ impl DiskFile for MemoryFile {
         state.read_count += 1;
         state.read_bytes += bytes.len() as u64;
         Ok(bytes)
+    }
+
+    fn prefetch_range(&self, _range: Range<u64>) {
+        self.disk.0.lock().prefetch_count += 1;
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

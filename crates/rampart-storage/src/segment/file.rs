@@ -1,5 +1,6 @@
 //! One segment: its file of records, and the tables that derive from it.
 
+mod prefetch;
 mod rewrite;
 mod salvage;
 

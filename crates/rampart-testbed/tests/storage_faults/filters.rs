@@ -159,6 +159,25 @@ fn a_search_reads_no_stripe_that_lacks_its_account_and_stops_at_its_cost() {
 }
 
 #[test]
+fn a_search_announces_the_reads_of_scattered_matches_only() {
+    let (disk, storage, _) = create_log(0);
+    build_indexes(&storage);
+    let count_prefetches = |filter: EntryFilter, max_entry_count| {
+        let (count, limits) =
+            (disk.get_prefetch_count(), SearchLimits { max_entry_count, ..NO_LIMITS });
+        let positions = Position(1)..=Position(1995);
+        let page = storage.log_reader.search_entries(&filter, positions, Order::Descending, limits);
+        assert_eq!(page.unwrap().entries.len(), max_entry_count);
+        disk.get_prefetch_count() - count
+    };
+    // Each match has a slot and a record, and each stripe a column.
+    let account = Some(AccountKey([1; 32]));
+    let prefetch_count = count_prefetches(EntryFilter { account, ..Default::default() }, 100);
+    assert!((200..300).contains(&prefetch_count), "{prefetch_count} prefetches");
+    assert_eq!(count_prefetches(EntryFilter::default(), 200), 0);
+}
+
+#[test]
 fn missing_damaged_and_stale_indexes_change_no_result_and_are_rebuilt() {
     let (other_disk, other_storage, _) = create_log(1);
     build_indexes(&other_storage);

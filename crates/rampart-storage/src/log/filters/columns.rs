@@ -48,6 +48,20 @@ pub(super) fn get_block_bytes(row_count: u64) -> u64 {
     Column::ALL.iter().map(|column| column.get_stored_bytes(row_count)).sum()
 }
 
+/// Iterates over the `selected` columns of the block at `offset`, each with its file offsets.
+pub(super) fn iter_ranges(
+    mut offset: u64,
+    row_count: u64,
+    selected: &[Column],
+) -> impl Iterator<Item = (Column, Range<u64>)> {
+    let ranges = Column::ALL.map(|column| {
+        let start = offset;
+        offset += column.get_stored_bytes(row_count);
+        (column, start..offset)
+    });
+    ranges.into_iter().filter(|(column, _)| selected.contains(column))
+}
+
 /// The little-endian values of each column. One that was not read is empty.
 #[derive(Clone, Default)]
 pub(super) struct Columns([Vec<u8>; 3]);
@@ -64,21 +78,18 @@ impl Columns {
     /// Returns `None` unless all `selected` columns of the block at `offset` are intact.
     pub fn read(
         file: &dyn DiskFile,
-        mut offset: u64,
+        offset: u64,
         row_count: u64,
         seed: u64,
         selected: &[Column],
     ) -> Option<Self> {
         let mut columns = Self::default();
-        for column in Column::ALL {
-            let length = column.get_stored_bytes(row_count);
-            if selected.contains(&column) {
-                let mut bytes = file.read_at(offset, length as usize).ok()?;
-                (bytes.len() as u64 == length).then_some(())?;
-                bytes.truncate(strip_checksum(&bytes, seed ^ column as u64)?.len());
-                columns.0[column as usize] = bytes;
-            }
-            offset += length;
+        for (column, range) in iter_ranges(offset, row_count, selected) {
+            let length = (range.end - range.start) as usize;
+            let mut bytes = file.read_at(range.start, length).ok()?;
+            (bytes.len() == length).then_some(())?;
+            bytes.truncate(strip_checksum(&bytes, seed ^ column as u64)?.len());
+            columns.0[column as usize] = bytes;
         }
         Some(columns)
     }

@@ -96,7 +96,8 @@ impl FilterIndexer {
         let Some(mut build) = self.build.take() else {
             if let Some(leaf_index) = self.unchecked_segments.pop() {
                 if leaf_index >= first_leaf_index {
-                    SegmentIndex::open(log, tree, leaf_index, log_size)?.find_stripes(u32::MAX)?;
+                    let mut index = SegmentIndex::open(log, tree, leaf_index, log_size)?;
+                    index.find_stripes(index.open_postings().as_ref(), u32::MAX)?;
                 }
                 return Ok(true);
             }

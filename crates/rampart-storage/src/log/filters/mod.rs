@@ -5,6 +5,7 @@
 //! which [`search`] compares with the entries. Their checksums are seeded with Merkle roots, so a
 //! damaged, torn or stale index counts as missing, and no write needs an fsync.
 
+mod candidates;
 mod columns;
 mod indexer;
 mod postings;
@@ -20,6 +21,7 @@ use crate::segment::{COLUMNS_PREFIX, POSTINGS_PREFIX, format_file_name};
 use crate::tree::NodeReader;
 use columns::{Column, Columns, RowEncoder};
 use parking_lot::Mutex;
+use postings::PostingsFile;
 use rampart_types::{Digest, Position};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, ops::Range, sync::Arc};
@@ -127,17 +129,29 @@ impl<'a, 'b> SegmentIndex<'a, 'b> {
         Ok(seed)
     }
 
+    fn needs_postings(&self) -> bool {
+        self.is_complete && self.find_stripe_index(self.leaves.end) <= postings::MAX_STRIPE_COUNT
+    }
+
+    fn open_postings(&self) -> Option<PostingsFile> {
+        let name = self.needs_postings().then(|| self.format_name(POSTINGS_PREFIX))?;
+        let file = self.log.disk.open_file_read_only(&name).ok()?;
+        Some(PostingsFile { file, entry_count: self.leaves.end - self.leaves.start })
+    }
+
     /// Returns the ascending stripes that may hold `term`, or `None` if the segment has no postings.
-    fn find_stripes(&mut self, term: u32) -> LogResult<Option<Vec<u64>>> {
-        if !self.is_complete || self.find_stripe_index(self.leaves.end) > postings::MAX_STRIPE_COUNT
-        {
+    /// `file` is the result of [`Self::open_postings`].
+    fn find_stripes(
+        &mut self,
+        file: Option<&PostingsFile>,
+        term: u32,
+    ) -> LogResult<Option<Vec<u64>>> {
+        if !self.needs_postings() {
             return Ok(None);
         }
         self.cost += search::POSTINGS_COST;
-        let (seed, entry_count) = (self.read_postings_seed()?, self.leaves.end - self.leaves.start);
-        let file = self.log.disk.open_file_read_only(&self.format_name(POSTINGS_PREFIX));
-        let stripes =
-            file.ok().and_then(|it| postings::read_stripes(&*it, entry_count, seed, term));
+        let seed = self.read_postings_seed()?;
+        let stripes = file.and_then(|it| it.read_stripes(seed, term));
         if stripes.is_none() {
             self.log.filters.unindexed_segments.lock().insert(self.leaves.start);
         }
@@ -152,6 +166,24 @@ impl<'a, 'b> SegmentIndex<'a, 'b> {
         Ok(())
     }
 
+    fn open_columns(&mut self) -> Option<&dyn crate::DiskFile> {
+        if self.columns_file.is_none() {
+            let name = self.format_name(COLUMNS_PREFIX);
+            self.columns_file = self.log.disk.open_file_read_only(&name).ok();
+        }
+        self.columns_file.as_deref()
+    }
+
+    /// Announces the reads of [`Self::read_columns`].
+    fn prefetch_columns(&mut self, stripe_index: u64, selected: &[Column]) {
+        let row_count = self.log.filters.stripe_entry_count;
+        let offset = stripe_index * columns::get_block_bytes(row_count);
+        if let Some(file) = self.open_columns() {
+            let ranges = columns::iter_ranges(offset, row_count, selected);
+            ranges.for_each(|(_, range)| file.prefetch_range(range));
+        }
+    }
+
     /// Returns at least the `selected` columns of a stripe.
     fn read_columns(&mut self, stripe_index: u64, selected: &[Column]) -> LogResult<Arc<Columns>> {
         let (stripe, row_count) =
@@ -161,10 +193,7 @@ impl<'a, 'b> SegmentIndex<'a, 'b> {
         }
         let (seed, name) = (self.read_seed(stripe.clone())?, self.format_name(COLUMNS_PREFIX));
         let offset = stripe_index * columns::get_block_bytes(row_count);
-        if self.columns_file.is_none() {
-            self.columns_file = self.log.disk.open_file_read_only(&name).ok();
-        }
-        let file = self.columns_file.as_deref();
+        let file = self.open_columns();
         if let Some(columns) =
             file.and_then(|it| Columns::read(it, offset, row_count, seed, selected))
         {

@@ -8,6 +8,7 @@
 //! | Record | The low 16 bits of a term, and `stripe_index: u16` |
 
 use crate::{DiskFile, checksum::compute_checksum};
+use std::{ops::Range, sync::Arc};
 
 /// A segment with more stripes has no postings. The default sizes give it at most 542.
 pub(super) const MAX_STRIPE_COUNT: u64 = 1 << 16;
@@ -24,29 +25,56 @@ fn find_bucket(term: u32, entry_count: u64) -> u64 {
     (u64::from(term) * count_buckets(entry_count)) >> 32
 }
 
-/// Returns the ascending stripes that may hold `term`, or `None` if its bucket is damaged.
-pub(super) fn read_stripes(
-    file: &dyn DiskFile,
-    entry_count: u64,
-    seed: u64,
-    term: u32,
-) -> Option<Vec<u64>> {
-    let bucket = find_bucket(term, entry_count);
-    let slot = file.read_at(bucket * SLOT_BYTES as u64, SLOT_BYTES).ok()?;
-    let fields: [[u8; 4]; 3] = slot.as_chunks().0.try_into().ok()?;
-    let [first_record, record_count, checksum] = fields.map(u32::from_le_bytes);
-    // An entry has three terms.
-    (u64::from(record_count) <= 3 * entry_count).then_some(())?;
-    let offset = count_buckets(entry_count) * SLOT_BYTES as u64
-        + u64::from(first_record) * RECORD_BYTES as u64;
-    let bytes = file.read_at(offset, record_count as usize * RECORD_BYTES).ok()?;
-    (compute_checksum(&bytes, seed ^ bucket) == checksum).then_some(())?;
-    let records = bytes.as_chunks().0.iter().map(|record| u32::from_le_bytes(*record));
-    let records = records.filter(|record| *record as u16 == term as u16);
-    let mut stripes: Vec<_> = records.map(|record| u64::from(record >> 16)).collect();
-    stripes.sort_unstable();
-    stripes.dedup();
-    Some(stripes)
+/// The postings of a segment of `entry_count` entries.
+pub(super) struct PostingsFile {
+    pub file: Arc<dyn DiskFile>,
+    pub entry_count: u64,
+}
+
+impl PostingsFile {
+    fn get_slot_offset(&self, term: u32) -> u64 {
+        find_bucket(term, self.entry_count) * SLOT_BYTES as u64
+    }
+
+    /// Returns the file offsets and the checksum of the records in the bucket of `term`.
+    fn read_slot(&self, term: u32) -> Option<(Range<u64>, u32)> {
+        let slot = self.file.read_at(self.get_slot_offset(term), SLOT_BYTES).ok()?;
+        let fields: [[u8; 4]; 3] = slot.as_chunks().0.try_into().ok()?;
+        let [first_record, record_count, checksum] = fields.map(u32::from_le_bytes);
+        // An entry has three terms.
+        (u64::from(record_count) <= 3 * self.entry_count).then_some(())?;
+        let offset = count_buckets(self.entry_count) * SLOT_BYTES as u64
+            + u64::from(first_record) * RECORD_BYTES as u64;
+        Some((offset..offset + u64::from(record_count) * RECORD_BYTES as u64, checksum))
+    }
+
+    /// Announces the first read of [`Self::read_stripes`].
+    pub fn prefetch_slot(&self, term: u32) {
+        let offset = self.get_slot_offset(term);
+        self.file.prefetch_range(offset..offset + SLOT_BYTES as u64);
+    }
+
+    /// Waits for that read, and announces the second.
+    pub fn prefetch_bucket(&self, term: u32) {
+        if let Some((offsets, _)) = self.read_slot(term) {
+            self.file.prefetch_range(offsets);
+        }
+    }
+
+    /// Returns the ascending stripes that may hold `term`, or `None` if its bucket is damaged.
+    pub fn read_stripes(&self, seed: u64, term: u32) -> Option<Vec<u64>> {
+        let (bucket, (offsets, checksum)) =
+            (find_bucket(term, self.entry_count), self.read_slot(term)?);
+        let bytes =
+            self.file.read_at(offsets.start, (offsets.end - offsets.start) as usize).ok()?;
+        (compute_checksum(&bytes, seed ^ bucket) == checksum).then_some(())?;
+        let records = bytes.as_chunks().0.iter().map(|record| u32::from_le_bytes(*record));
+        let records = records.filter(|record| *record as u16 == term as u16);
+        let mut stripes: Vec<_> = records.map(|record| u64::from(record >> 16)).collect();
+        stripes.sort_unstable();
+        stripes.dedup();
+        Some(stripes)
+    }
 }
 
 /// Holds `term << 16 | stripe_index` for each term of each stripe.

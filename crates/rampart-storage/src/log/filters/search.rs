@@ -1,11 +1,11 @@
 //! Finds the entries that match a filter, with a bound on the work.
 
-use super::SegmentIndex;
-use super::columns::{Column, Condition};
+use super::candidates::{CandidateFinder, advance_past, intersect_ranges, select_next, sort_items};
 use crate::LogReader;
 use crate::error::LogResult;
 use crate::log::Log;
 use crate::log::manifest::LogTip;
+use crate::tree::NodeReader;
 use rampart_core::ledger::StoreError;
 use rampart_types::api::{EntryFilter, Order};
 use rampart_types::{Day, Entry, Position};
@@ -15,8 +15,8 @@ use std::ops::{Range, RangeInclusive};
 const READ_COST: usize = 8;
 const BYTES_PER_COST: usize = 2048;
 pub(super) const POSTINGS_COST: usize = 64;
-/// The consecutive candidates of one read: at most 1 MiB.
-const MAX_RUN_LENGTH: usize = 64;
+/// The reads that a batch announces, which bounds those that a limit on bytes makes useless.
+const MAX_PREFETCHED_RUN_COUNT: usize = 128;
 
 pub(super) fn compute_read_cost(byte_count: usize) -> usize {
     READ_COST + byte_count / BYTES_PER_COST
@@ -59,34 +59,30 @@ impl LogReader {
         }
         let leaves = positions.start().0.max(1) - 1..positions.end().0.min(tip.get_log_size().0);
         let day_leaves = filter.day.map_or(0..u64::MAX, |day| find_day(log, &tip, day));
-        let conditions = log.filters.encoder.list_conditions(filter);
         let mut search = Search {
             filter,
             order,
             limits,
-            columns: conditions.iter().map(|condition| condition.column).collect(),
-            conditions,
-            terms: log.filters.encoder.list_terms(filter),
+            needs_index: !log.filters.encoder.list_conditions(filter).is_empty(),
             remaining: intersect_ranges(&leaves, &day_leaves),
             entries: Vec::new(),
             byte_count: 0,
         };
         let has_old_entries = self.search_old_stripe(&mut search)?;
         log.read_tree(&tip, |tree| {
-            let mut cost = 0;
+            let (log_size, remaining) = (tip.get_log_size(), search.remaining.clone());
+            let mut finder =
+                CandidateFinder::new((log, log_size), filter, remaining, order, limits.max_cost);
             while !has_old_entries && !search.remaining.is_empty() {
-                let leaf_index = search.select_next(&search.remaining);
+                let leaf_index = select_next(order, &search.remaining);
                 // A descending search returns what it has, and the next one reports the pruned part.
-                if cost > 0 && leaf_index + 1 < log.segments.get_first_position().0 {
+                if finder.cost > 0 && leaf_index + 1 < log.segments.get_first_position().0 {
                     break;
                 }
-                let mut index = SegmentIndex::open(log, tree, leaf_index, tip.get_log_size())?;
-                index.cost = cost;
-                search.search_segment(&mut index)?;
-                if search.is_at_limit(&index) {
+                search.search_batch(log, tree, &mut finder)?;
+                if search.is_page_full() || finder.is_at_limit() {
                     break;
                 }
-                cost = index.cost + 1;
             }
             Ok(())
         })?;
@@ -101,11 +97,11 @@ impl LogReader {
 
     /// Takes the next entries from a pruned stripe, unless the filter needs an index (H4). Returns whether it has.
     fn search_old_stripe(&self, search: &mut Search) -> Result<bool, StoreError> {
-        if search.remaining.is_empty() || !search.conditions.is_empty() {
+        if search.remaining.is_empty() || search.needs_index {
             return Ok(false);
         }
-        let positions = Position(search.remaining.start + 1)..=Position(search.remaining.end);
-        let anchor = Position(search.select_next(&search.remaining) + 1);
+        let positions = convert_leaves(&search.remaining);
+        let anchor = Position(select_next(search.order, &search.remaining) + 1);
         let Some(entries) = self.read_old_stripe(anchor, &positions)? else { return Ok(false) };
         search.add_entries(entries);
         Ok(true)
@@ -118,17 +114,11 @@ fn find_day(log: &Log, tip: &LogTip, day: Day) -> Range<u64> {
     (if day == Day(0) { 0 } else { find_end(day - 1) })..find_end(day)
 }
 
-fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
-    first.start.max(second.start)..first.end.min(second.end)
-}
-
 struct Search<'a> {
     filter: &'a EntryFilter,
     order: Order,
     limits: SearchLimits,
-    conditions: Vec<Condition>,
-    columns: Vec<Column>,
-    terms: Vec<u32>,
+    needs_index: bool,
     /// The leaf indexes that are not examined yet.
     remaining: Range<u64>,
     entries: Vec<Entry>,
@@ -136,41 +126,19 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    fn select_next(&self, leaves: &Range<u64>) -> u64 {
-        match self.order {
-            Order::Ascending => leaves.start,
-            Order::Descending => leaves.end - 1,
-        }
-    }
-
-    /// Records that `leaves`, and all that precede them in the order of the search, are examined.
-    fn advance_past(&mut self, leaves: Range<u64>) {
-        match self.order {
-            Order::Ascending => self.remaining.start = leaves.end,
-            Order::Descending => self.remaining.end = leaves.start,
-        }
-    }
-
-    fn sort_items<T>(&self, mut ascending_items: Vec<T>) -> Vec<T> {
-        if self.order == Order::Descending {
-            ascending_items.reverse();
-        }
-        ascending_items
-    }
-
     fn is_page_full(&self) -> bool {
         self.entries.len() >= self.limits.max_entry_count
             || self.byte_count >= self.limits.max_bytes
     }
 
-    fn is_at_limit(&self, index: &SegmentIndex) -> bool {
-        self.is_page_full() || index.cost >= self.limits.max_cost
-    }
-
     /// Examines the ascending `entries` in the order of the search, until the page is full.
     fn add_entries(&mut self, entries: Vec<Entry>) {
-        for entry in self.sort_items(entries) {
-            self.advance_past(entry.position.0 - 1..entry.position.0);
+        for entry in sort_items(self.order, entries) {
+            advance_past(
+                self.order,
+                &mut self.remaining,
+                &(entry.position.0 - 1..entry.position.0),
+            );
             if self.filter.matches(&entry) {
                 self.byte_count += entry.get_encoded_length();
                 self.entries.push(entry);
@@ -181,54 +149,38 @@ impl Search<'_> {
         }
     }
 
-    fn search_segment(&mut self, index: &mut SegmentIndex) -> LogResult<()> {
-        let leaves = intersect_ranges(&self.remaining, &index.leaves);
-        let stripe_range =
-            index.find_stripe_index(leaves.start)..=index.find_stripe_index(leaves.end - 1);
-        let mut stripes: Vec<_> = stripe_range.collect();
-        for term in &self.terms {
-            if let Some(listed_stripes) = index.find_stripes(*term)? {
-                stripes.retain(|stripe| listed_stripes.binary_search(stripe).is_ok());
-            }
+    /// Examines the next batch of candidates, up to the first limit.
+    fn search_batch(
+        &mut self,
+        log: &Log,
+        tree: &mut NodeReader,
+        finder: &mut CandidateFinder,
+    ) -> LogResult<()> {
+        let missing_count = self.limits.max_entry_count.saturating_sub(self.entries.len());
+        let runs = finder.find_runs(tree, missing_count)?;
+        if self.needs_index && runs.len() > 1 {
+            let runs = runs.iter().take(missing_count.min(MAX_PREFETCHED_RUN_COUNT));
+            log.segments.prefetch_entries(&runs.map(convert_leaves).collect::<Vec<_>>());
         }
-        for stripe_index in self.sort_items(stripes) {
-            self.search_stripe(index, stripe_index)?;
-            if self.is_at_limit(index) {
-                return Ok(());
-            }
-        }
-        self.advance_past(leaves);
-        Ok(())
-    }
-
-    fn search_stripe(&mut self, index: &mut SegmentIndex, stripe_index: u64) -> LogResult<()> {
-        let stripe = index.get_stripe(stripe_index);
-        let leaves = intersect_ranges(&self.remaining, &stripe);
-        let rows = (leaves.start - stripe.start) as usize..(leaves.end - stripe.start) as usize;
-        let rows: Vec<_> = match self.conditions.is_empty() {
-            true => rows.collect(),
-            false => {
-                index.read_columns(stripe_index, &self.columns)?.select_rows(rows, &self.conditions)
-            }
-        };
-        let runs = rows
-            .chunk_by(|first, second| first + 1 == *second)
-            .flat_map(|it| it.chunks(MAX_RUN_LENGTH));
-        for run in self.sort_items(runs.collect()) {
-            let first = Position(stripe.start + run[0] as u64 + 1);
-            let (bytes, entry_count) = (index.log.segments)
-                .read_encoded_entries(first..=first + (run.len() as u64 - 1), usize::MAX)?;
-            index.cost +=
+        for run in &runs {
+            let positions = convert_leaves(run);
+            let first = *positions.start();
+            let (bytes, entry_count) = log.segments.read_encoded_entries(positions, usize::MAX)?;
+            finder.cost +=
                 compute_read_cost(bytes.len()) + entry_count as usize + self.limits.run_cost;
-            let mut entries = index.log.segments.decode_entries(first, bytes)?;
+            let mut entries = log.segments.decode_entries(first, bytes)?;
             // A withheld body matches no prefix, which would otherwise disclose it.
-            index.log.withheld.orders.get_policy().withhold_bodies(&mut entries);
+            log.withheld.orders.get_policy().withhold_bodies(&mut entries);
             self.add_entries(entries);
-            if self.is_at_limit(index) {
+            if self.is_page_full() || finder.is_at_limit() {
                 return Ok(());
             }
         }
-        self.advance_past(leaves);
+        self.remaining = finder.get_remaining_leaves();
         Ok(())
     }
+}
+
+fn convert_leaves(leaves: &Range<u64>) -> RangeInclusive<Position> {
+    Position(leaves.start + 1)..=Position(leaves.end)
 }
