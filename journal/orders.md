@@ -41,8 +41,9 @@ No file lists the completed removals. A new order's targets are recorded until t
 
 ## Voided orders
 
-A resume never shortens a stored log, so a server that has applied a voided order has lost or moved its `data/`. The IDs are therefore appended to a file in the home.
-They only keep bodies out of writes and requests. Treating them as local erasures would rewrite every named segment at each start.
+A resume never shortens a stored log, so a server that has applied a voided order has lost or moved its `data/`. The targets are therefore appended to a file in the home.
+Those that the log does not explain are withheld, and removed if a segment has them. At first they only kept bodies out of writes, which missed a restored `data/`.
+Treating them as local erasures would rewrite every named segment after each loss of the file `withheld`, and read all targets before a start.
 
 ## Limits
 

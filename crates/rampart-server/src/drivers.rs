@@ -339,7 +339,7 @@ impl Drivers {
         let mut indexer = maintenance.create_filter_indexer();
         while !self.is_stopped.load(Relaxed) {
             erasure_watcher.apply_changes(maintenance)?;
-            order_recorder.record_orders(maintenance);
+            order_recorder.record_orders(maintenance)?;
             let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot build an index of filtered reads");
                 false

@@ -44,7 +44,7 @@ impl Home {
 
     /// Gives a log that has just been opened the events whose bodies it must not store.
     pub(super) fn apply_erasures(&self, maintenance: &LogMaintenance) -> Result<()> {
-        maintenance.set_formerly_ordered_events(self.read_ordered_events()?);
+        maintenance.set_former_targets(&self.read_ordered_targets()?)?;
         Ok(maintenance.set_erased_events(self.read_erased_events()?)?)
     }
 

@@ -7,8 +7,9 @@ use crate::error::LogResult;
 use crate::segment::list_stored_segments;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use rampart_types::{BodyPolicy, ErasureTarget, EventId, Position, TargetIndex};
-use std::collections::{BTreeSet, HashSet};
+use rampart_core::ledger::StoreError;
+use rampart_types::{BodyPolicy, ErasureTarget, Position, TargetIndex};
+use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 
 const FILE_NAME: &str = "orders";
@@ -32,6 +33,23 @@ struct Progress {
     /// Each process reads all stored targets once, which covers a restored backup and the writes
     /// before the first policy. This is the next position to read.
     unchecked_position: Option<Position>,
+    /// The number of such checks that have started.
+    check_count: u64,
+    /// See [`LogMaintenance::set_former_targets`].
+    former_targets: Vec<ErasureTarget>,
+}
+
+impl Progress {
+    /// Returns the targets that readers withhold besides the enacted ones. Those without a known order have position 0.
+    fn build_withheld_targets(&self) -> TargetIndex {
+        let unremoved = self.stored.unremoved.iter().filter(|_| !self.has_policy);
+        let others: Vec<_> = unremoved.chain(&self.former_targets).copied().collect();
+        let mut targets = self.stored.approved.clone();
+        if !others.is_empty() {
+            targets.insert_order(Position(0), &others);
+        }
+        targets
+    }
 }
 
 pub(super) struct OrderedBodies {
@@ -44,13 +62,12 @@ pub(super) struct OrderedBodies {
 impl OrderedBodies {
     /// A log that is not writable is read by a command, which gets every stored body.
     pub fn open(disk: Arc<dyn Disk>, is_writable: bool) -> io::Result<Self> {
-        let stored = read_sealed_file::<StoredOrders>(&*disk, FILE_NAME)?;
-        let (stored, mut policy) = (stored.unwrap_or_default(), BodyPolicy::default());
+        let stored = read_sealed_file::<StoredOrders>(&*disk, FILE_NAME)?.unwrap_or_default();
+        let (progress, mut policy) =
+            (Progress { stored, ..Progress::default() }, BodyPolicy::default());
         if is_writable {
-            policy.approved = stored.approved.clone();
-            policy.approved.insert_order(Position(0), &Vec::from_iter(stored.unremoved.clone()));
+            policy.approved = progress.build_withheld_targets();
         }
-        let progress = Progress { stored, ..Progress::default() };
         Ok(Self { disk, policy: policy.into(), progress: progress.into() })
     }
 
@@ -76,17 +93,13 @@ impl OrderedBodies {
 
 impl Log {
     /// Takes the certified `policy`. A log without a head is empty, or has just installed a snapshot.
-    pub(super) fn set_body_policy(&self, policy: BodyPolicy, has_head: bool) -> io::Result<()> {
+    pub(super) fn set_body_policy(&self, mut policy: BodyPolicy, has_head: bool) -> io::Result<()> {
         let orders = &self.withheld.orders;
         let (previous, progress) = (orders.get_policy(), &mut *orders.progress.lock());
         let is_first_policy = !std::mem::replace(&mut progress.has_policy, true);
         // Most targets are then in no file, or were never stored with their bodies.
         let needs_check = is_first_policy || !has_head;
         let has_new_targets = policy.enacted != previous.enacted;
-        self.withheld.block_writes(|| *orders.policy.write() = policy.clone());
-        if has_new_targets || policy.approved != previous.approved {
-            self.withheld.increment_revision();
-        }
         orders.update_stored(progress, |stored| {
             stored.approved = policy.approved.clone();
             if has_new_targets && !needs_check {
@@ -96,9 +109,17 @@ impl Log {
                     .extend(targets.filter(|it| previous.enacted.find_order(it).is_none()));
             }
         })?;
+        policy.approved = progress.build_withheld_targets();
+        let is_changed = has_new_targets || policy.approved != previous.approved;
+        self.withheld.block_writes(|| *orders.policy.write() = policy);
+        if is_changed {
+            self.withheld.increment_revision();
+        }
         if has_new_targets {
-            progress.unchecked_position =
-                needs_check.then_some(Position(0)).or(progress.unchecked_position);
+            if needs_check {
+                (progress.unchecked_position, progress.check_count) =
+                    (Some(Position(0)), progress.check_count + 1);
+            }
             self.withheld.request_wal_erasure();
             self.flush_queue.wake_maintenance();
         }
@@ -120,33 +141,51 @@ impl Log {
     /// Returns whether targets were unchecked.
     pub(super) fn check_ordered_bodies(&self) -> LogResult<bool> {
         let orders = &self.withheld.orders;
-        let Some(position) = orders.progress.lock().unchecked_position else { return Ok(false) };
+        let progress = orders.progress.lock();
+        let (Some(position), check_count) = (progress.unchecked_position, progress.check_count)
+        else {
+            return Ok(false);
+        };
+        drop(progress);
         let files = list_stored_segments(&self.disk.list_files()?);
         let first_position = position.max(files.first().copied().unwrap_or(Position(u64::MAX)));
-        let (policy, mut next_position, mut unremoved) = (orders.get_policy(), None, Vec::new());
-        for (index, (target, _)) in
-            policy.enacted.iter_targets(first_position..=Position(u64::MAX)).enumerate()
-        {
-            if index >= CHECKED_TARGETS_PER_STEP && target.position > first_position {
-                next_position = Some(target.position);
-                break;
-            }
-            let Some(segment) = self.open_stored_segment(target.position, &files)? else {
-                continue;
-            };
+        let enacted = orders.get_policy().enacted;
+        let list_targets =
+            |last| enacted.iter_targets(first_position..=last).map(|(target, _)| target);
+        let last_position =
+            list_targets(Position(u64::MAX)).nth(CHECKED_TARGETS_PER_STEP).map(|it| it.position);
+        self.schedule_removals(list_targets(last_position.unwrap_or(Position(u64::MAX))), &files)?;
+        let mut progress = orders.progress.lock();
+        // An installation may have restarted the check meanwhile.
+        if progress.check_count == check_count {
+            progress.unchecked_position = last_position.map(|position| position + 1);
+        }
+        Ok(true)
+    }
+
+    /// Schedules the removal of those `targets` whose bodies the log or the older `files` may have.
+    fn schedule_removals(
+        &self,
+        targets: impl Iterator<Item = ErasureTarget>,
+        files: &BTreeSet<Position>,
+    ) -> LogResult<()> {
+        let (orders, mut unremoved) = (&self.withheld.orders, Vec::new());
+        let stored_positions =
+            self.segments.get_first_position()..=self.get_served_tip().get_log_size();
+        for target in targets {
+            let Some(segment) = self.open_stored_segment(target.position, files)? else { continue };
             let positions = target.position..=target.position;
             let entry = self.segments.read_old_entries(&segment, positions, 1)?.pop();
             // A damaged record can hold most of the body.
             let may_have_body =
-                entry.map_or(target.position >= self.segments.get_first_position(), |entry| {
+                entry.map_or(stored_positions.contains(&target.position), |entry| {
                     ErasureTarget::from_entry(&entry) == Some(target) && entry != entry.to_stub()
                 });
             unremoved.extend(may_have_body.then_some(target));
         }
-        let progress = &mut *orders.progress.lock();
-        progress.unchecked_position = next_position;
-        orders.update_stored(progress, |stored| stored.unremoved.extend(unremoved))?;
-        Ok(true)
+        Ok(orders.update_stored(&mut orders.progress.lock(), |stored| {
+            stored.unremoved.extend(unremoved)
+        })?)
     }
 }
 
@@ -170,9 +209,24 @@ impl LogMaintenance {
         orders.progress.lock().has_policy.then(|| orders.get_policy().enacted)
     }
 
-    /// Replaces the events that an order has erased on this server, but no order of its log. No write
-    /// stores their bodies, and the ledger does not request them (N5).
-    pub fn set_formerly_ordered_events(&self, ids: HashSet<EventId>) {
-        self.0.withheld.set_formerly_ordered_events(ids);
+    /// Replaces the targets that an order has erased on this server, but no order of its log. Readers
+    /// get their stubs, no write stores their bodies, and the ledger does not request them (N5).
+    pub fn set_former_targets(&self, targets: &BTreeSet<ErasureTarget>) -> Result<(), StoreError> {
+        let (log, orders) = (&*self.0, &self.0.withheld.orders);
+        log.withheld.set_formerly_ordered_events(targets.iter().map(|target| target.id).collect());
+        let mut progress = orders.progress.lock();
+        progress.former_targets = targets.iter().copied().collect();
+        orders.policy.write().approved = progress.build_withheld_targets();
+        // Until the first policy, these are all targets of the log's own orders too.
+        if targets.is_empty() || !progress.has_policy {
+            return Ok(());
+        }
+        drop(progress);
+        log.guard_write(|| {
+            log.schedule_removals(
+                targets.iter().copied(),
+                &list_stored_segments(&log.disk.list_files()?),
+            )
+        })
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct WithheldBodies {
     disk: Arc<dyn Disk>,
     /// Every write of entries holds the read lock, so no body is written after its erasure.
     erased_events: RwLock<ErasedEvents>,
-    /// See [`LogMaintenance::set_formerly_ordered_events`].
+    /// See [`LogMaintenance::set_former_targets`].
     formerly_ordered_events: RwLock<Arc<HashSet<EventId>>>,
     pub orders: OrderedBodies,
     /// Tells the write-ahead log to discard the old contents of its files.

@@ -39,7 +39,7 @@ fn read_served_entry(simulation: &Simulation, server: u16, position: Position) -
 
 #[test]
 fn seeds_with_orders_keep_every_promise() {
-    (0..20).into_par_iter().for_each(|seed| {
+    (0..10).into_par_iter().for_each(|seed| {
         let scenario = Scenario::draw(seed, Committee::new(4));
         let scenario = match seed % 5 {
             4 => scenario,

@@ -10,7 +10,8 @@ use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::api::{EntryFilter, EntryKind, Order};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    AccountKey, Day, Entry, EntryContent, Event, EventHeader, EventKind, Position, Verdict,
+    AccountKey, BodyPolicy, Day, Entry, EntryContent, ErasureTarget, Event, EventHeader, EventKind,
+    Position, Verdict,
 };
 use std::time::Duration;
 
@@ -227,14 +228,31 @@ fn searches_continue_on_a_full_disk() {
 
 #[test]
 fn an_erased_body_matches_no_prefix_and_leaves_the_columns() {
-    let (disk, storage, mut entries) = create_log(0);
-    build_indexes(&storage);
-    let read_columns = || read_file(&disk, &list_files(&disk, "columns-")[0].0);
-    let (old_columns, entry) = (read_columns(), &mut entries[42]);
-    assert!(entry.get_event().unwrap().get_body().starts_with(b"c/3"));
-    storage.maintenance.set_erased_events([(entry.get_id(), entry.position)].into()).unwrap();
-    entry.remove_body();
-    while storage.maintenance.run_step().unwrap() {}
-    check_filters(&storage.log_reader, &entries, NO_LIMITS);
-    assert!(read_columns() != old_columns);
+    for is_ordered in [false, true] {
+        let (disk, mut storage, mut entries) = create_log(0);
+        build_indexes(&storage);
+        let read_columns = || read_file(&disk, &list_files(&disk, "columns-")[0].0);
+        let (old_columns, entry) = (read_columns(), &mut entries[42]);
+        assert!(entry.get_event().unwrap().get_body().starts_with(b"c/3"));
+        if is_ordered {
+            let mut policy = BodyPolicy::default();
+            policy
+                .enacted
+                .insert_order(Position(1995), ErasureTarget::from_entry(entry).as_slice());
+            storage.log_store.set_body_policy(policy).unwrap();
+        } else {
+            storage
+                .maintenance
+                .set_erased_events([(entry.get_id(), entry.position)].into())
+                .unwrap();
+        }
+        entry.remove_body();
+        while storage.maintenance.run_step().unwrap() {}
+        let erased_columns = read_columns();
+        check_filters(&storage.log_reader, &entries, NO_LIMITS);
+        assert!(read_columns() != old_columns);
+        // Every byte that depends on the body is zero before any read computes it again.
+        let changes = old_columns.iter().zip(read_columns()).zip(erased_columns);
+        assert!(changes.filter(|((old, new), _)| *old != new).all(|(_, erased)| erased == 0));
+    }
 }

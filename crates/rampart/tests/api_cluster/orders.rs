@@ -5,9 +5,10 @@ use crate::support::command::{CommandResult, run_rampart};
 use crate::support::mirror::TestMirror;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 use rampart_client::{EntryQuery, ServerClient, StreamMessage};
+use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_types::api::{EntryFilter, JsonEntry, ReceiptError};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{BodyStatus, Entry, Event, EventKind, Nonce, Position};
+use rampart_types::{BodyStatus, Entry, Event, EventKind, Nonce, Position, encode};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -91,6 +92,18 @@ impl TestCluster {
         self.run("verify --json --genesis genesis.json reply.json")
     }
 
+    /// Checks that each server of `urls` has only the stub of `entry`, and alone convinces a client of `status`.
+    async fn assert_stubs(&self, urls: &[String], entry: &Entry, status: BodyStatus) {
+        let check_server = async |url: &String| {
+            assert_withheld(url, entry).await;
+            assert_eq!(
+                self.read_from_one_server(url, entry.position).await,
+                (entry.to_stub(), status)
+            );
+        };
+        futures::future::join_all(urls.iter().map(check_server)).await;
+    }
+
     /// Returns the entry at `position` from the feed of a client whose second server never answers.
     async fn read_from_one_server(&self, url: &str, position: Position) -> (Entry, BodyStatus) {
         let client = self.connect_federation(&[url.to_owned(), start_frozen_server()]);
@@ -151,6 +164,15 @@ async fn assert_withheld(url: &str, entry: &Entry) {
             .positions,
         []
     );
+    let request = server.exchange_sync_message(
+        Position(1),
+        Duration::ZERO,
+        encode(&LedgerMessage::Request(DataRequest::UnverifiedEntries(
+            (position..=position).into(),
+        ))),
+    );
+    let reply = request.await.unwrap().body;
+    assert!(reply.len() > 100 && reply.windows(BODY.len()).all(|it| it != BODY));
     let mut stream = server.stream_entries(position).await.unwrap();
     loop {
         if let StreamMessage::Item(entry) = stream.read_message().await.unwrap() {
@@ -198,13 +220,13 @@ async fn an_enacted_order_removes_a_body_from_every_file_and_a_stale_server_does
         homes.iter().all(|it| it.join(format!("data/shard-0-{generation}")).exists())
     });
 
-    for url in cluster.get_urls().iter().chain([&mirror.url]) {
-        assert_withheld(url, &entry).await;
-        assert_eq!(
-            cluster.read_from_one_server(url, entry.position).await,
-            (entry.to_stub(), BodyStatus::Erased)
-        );
-    }
+    cluster
+        .assert_stubs(
+            &[cluster.get_urls(), vec![mirror.url.clone()]].concat(),
+            &entry,
+            BodyStatus::Erased,
+        )
+        .await;
     for home in ["server-0", "server-2", "server-3", &mirror.home] {
         let report = cluster.run(&format!("audit --json --home {home}")).expect_json(0);
         assert_eq!([&report["erased_body_count"], &report["withheld_body_count"]], [1, 0]);
@@ -248,13 +270,7 @@ async fn an_approved_order_withholds_a_body_from_clients_and_mirrors_until_it_is
         });
     }
     let urls = [cluster.get_urls(), vec![old_mirror.url.clone(), new_mirror.url.clone()]].concat();
-    for url in &urls {
-        assert_withheld(url, &entry).await;
-        assert_eq!(
-            cluster.read_from_one_server(url, Position(1)).await,
-            (entry.to_stub(), BodyStatus::Withheld)
-        );
-    }
+    cluster.assert_stubs(&urls, &entry, BodyStatus::Withheld).await;
     assert!(!find_copies(&cluster.get_home(3)).is_empty());
     assert!(find_copies(&cluster.get_directory().join(&new_mirror.home)).is_empty());
     let reply = cluster.get_json(0, &format!("/v1/events/{}", entry.get_id()));

@@ -6,6 +6,7 @@ mod local_federation;
 mod lost_disks;
 mod mirrors;
 mod moved_homes;
+mod orders;
 mod previous_release;
 mod random_orders;
 mod refusals;

@@ -17,7 +17,7 @@ pub(super) fn prove_orders(
     };
     let (certificate, mut orders) = (head.certificate, Vec::new());
     let log_size = certificate.checkpoint.log_size;
-    for position in positions.range(..=log_size).copied() {
+    for position in positions.into_iter().filter(|it| (Position(1)..=log_size).contains(it)) {
         let (bytes, _) = log.read_encoded_entries(position..=position, 1)?;
         orders.push((position, Payload(bytes), log.prove_inclusion(position, log_size)?));
     }

@@ -68,7 +68,7 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
     let locations =
         ShardLocations::open_beside_server(disk.clone()).context("cannot list the shards")?;
     let shards = ShardStore { shards: Arc::new(locations), tables: Arc::new(DirectoryStore(disk)) };
-    let generations = list_generations(&shards)?;
+    let generations = shards.list_table_generations()?;
     let sealed_count = state.get_seals().get_sealed_segment_count();
     let mut segment_indexes = arguments.segment_indexes;
     if let Some(index) = segment_indexes.iter().find(|index| **index >= sealed_count) {
@@ -85,7 +85,9 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
     let bar = create_progress_bar("segments", segment_indexes.len() as u64);
     let (mut report, mut failure_count) = (ImportReport::default(), 0);
     for index in bar.wrap_iter(segment_indexes.into_iter()) {
-        let generation = generations.get(&index).copied().unwrap_or_default();
+        // An earlier generation has erased bodies.
+        let generation =
+            generations.get(&index).and_then(|it| it.last().copied()).unwrap_or_default();
         match importer.restore_shard(index, generation, &indexes) {
             Ok(true) => report.imported_shard_count += 1,
             Ok(false) => report.intact_shard_count += 1,
@@ -103,18 +105,6 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
     );
     ensure!(failure_count == 0, "{failure_count} shards cannot be imported; {text}");
     output.print_result(&report, text + ".")
-}
-
-/// Returns the latest stored generation of each segment. An earlier one has erased bodies.
-fn list_generations(shards: &ShardStore) -> Result<BTreeMap<u64, Position>> {
-    let parse_name = |name: &String| {
-        let (index, generation) = name.strip_prefix("table-")?.split_once('-')?;
-        Some((index.parse().ok()?, Position(generation.parse().ok()?)))
-    };
-    let mut tables: Vec<_> =
-        shards.tables.list_objects("table-")?.iter().filter_map(parse_name).collect();
-    tables.sort();
-    Ok(tables.into_iter().collect())
 }
 
 impl Importer {
