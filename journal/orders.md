@@ -39,14 +39,30 @@ No file lists the completed removals. A new order's targets are recorded until t
 - *The seals that a server has recorded follow the control state closely.* Under a flood of small segments they lag by thousands of entries, and the removal of a replaced shard waits with them.
   In a real federation that needs sealing to be 4 GiB behind, which `sealing_delayed` reports.
 
+## Measurements
+
+`benchmarks/erasure.py`: four servers with segments of 256 MiB on a tmpfs, an optimized development build, and a load average of 150 to 400 on 32 cores. No grace period. Seconds from the start of the command, for the slowest server:
+
+| Order | Withheld | Segments rewritten | Earlier shards deleted |
+|---|---|---|---|
+| One body, five orders in two runs | 0.26 to 0.57 | 2.9 to 5.3 | 3.1 to 5.9 |
+| 256 bodies in two sealed segments | 0.49 | 8.5 | 25 |
+| 256 bodies in three, in the other run | 0.56 | 15 | 49 |
+
+The first column is one commit. 256 random bodies touch about a third of the stripes, which are encoded one job at a time. Beside the first two rows' second run, 5,000 events a second had a p99 of 0.65 s.
+A disk, pruned segments and larger federations were not measured.
+
 ## Voided orders
 
 A resume never shortens a stored log, so a server that has applied a voided order has lost or moved its `data/`. The targets are therefore appended to a file in the home.
 Those that the log does not explain are withheld, and removed if a segment has them. At first they only kept bodies out of writes, which missed a restored `data/`.
 Treating them as local erasures would rewrite every named segment after each loss of the file `withheld`, and read all targets before a start.
 
+**One byte.** A separate option for the orders of a downloaded chunk moved the last refusal of a flood scenario from below its limit of 14 s to 14.3 s, although that scenario has no order.
+The two optional fields now share a byte, so recorded schedules stay as they were. That test's margin is within the noise of a schedule.
+
 ## Limits
 
-- An enactment copies the index of all targets on the ledger's thread, and each stored copy of the control state has it.
+- An enactment copies the index of all targets on the ledger's thread, and each stored copy of the control state has it. That cost was not measured.
 - The write-ahead log discards its files only while the server extends the DAG.
 - `archived-*` files are reported, and not deleted.
