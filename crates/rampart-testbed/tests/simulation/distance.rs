@@ -28,8 +28,6 @@ pub fn create_nearby_scenario(
     scenario.parameters =
         Parameters { day_iterations: 64, ..Parameters::default().without_content_rules() };
     scenario.consensus_config = ConsensusConfig::for_committee(scenario.committee);
-    // The shortest rounds are the hardest for a distant server.
-    scenario.consensus_config.light_round_interval = scenario.consensus_config.round_interval;
     scenario.ledger_config = LedgerConfig::default();
     scenario.network = NetworkModel::Random {
         max_link_delay: Duration::from_millis(10),
@@ -42,6 +40,17 @@ pub fn create_nearby_scenario(
     scenario.load.events_per_second = 200.0;
     scenario.load.busiest_server_share = 0.0;
     scenario
+}
+
+/// Gives `scenario` the rounds of a high load, which are the hardest for a distant server.
+pub fn use_shortest_rounds(mut scenario: Scenario) -> Scenario {
+    scenario.consensus_config.light_round_interval = scenario.consensus_config.round_interval;
+    scenario
+}
+
+/// Returns `scenario` with the default rounds, and with the shortest ones.
+fn vary_rounds(scenario: Scenario) -> [Scenario; 2] {
+    [scenario.clone(), use_shortest_rounds(scenario)]
 }
 
 /// Starts `scenario` with a round trip of `round_trip_ms` to [`DISTANT_SERVER`], and runs it for 4 s.
@@ -133,9 +142,11 @@ fn a_distant_server_participates_with_f_cut_links() -> TestResult {
     for (server_count, round_trip_ms) in [(7, 150), (4, 400), (7, 1000)] {
         let scenario = create_nearby_scenario(server_count, 0, &[]);
         let peers = build_set(1..=scenario.committee.get_max_faulty() as u16);
-        let mut simulation = start_with_distance(scenario, round_trip_ms)?;
-        simulation.add_rule(LinkRule::new(build_set([0]), peers, LinkEffect::Disconnect));
-        assert_participation(&mut simulation, &format!("{round_trip_ms} ms"))?;
+        for scenario in vary_rounds(scenario) {
+            let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+            simulation.add_rule(LinkRule::new(build_set([0]), peers, LinkEffect::Disconnect));
+            assert_participation(&mut simulation, &format!("{round_trip_ms} ms"))?;
+        }
     }
     Ok(())
 }
@@ -144,9 +155,13 @@ fn a_distant_server_participates_with_f_cut_links() -> TestResult {
 fn a_distant_server_participates_beside_f_liars() -> TestResult {
     for behaviour in [Behaviour::Censor, Behaviour::RevealToOne] {
         for round_trip_ms in [300, 1000] {
-            let scenario = create_nearby_scenario(4, 1, &[behaviour]);
-            let mut simulation = start_with_distance(scenario, round_trip_ms)?;
-            assert_participation(&mut simulation, &format!("{behaviour:?}, {round_trip_ms} ms"))?;
+            for scenario in vary_rounds(create_nearby_scenario(4, 1, &[behaviour])) {
+                let mut simulation = start_with_distance(scenario, round_trip_ms)?;
+                assert_participation(
+                    &mut simulation,
+                    &format!("{behaviour:?}, {round_trip_ms} ms"),
+                )?;
+            }
         }
     }
     Ok(())
@@ -202,9 +217,11 @@ fn a_distant_server_is_current_within_18_seconds_of_its_return_beside_equivocato
 
 fn return_beside_equivocators(seed: u64, wait_seconds: u64, case: &str) -> TestResult {
     let scenario = Scenario { seed, ..create_nearby_scenario(7, 2, &[Behaviour::Equivocate]) };
-    let mut simulation = return_after_absence(scenario, 400)?;
-    simulation.run_for(Duration::from_secs(wait_seconds))?;
-    assert_participation(&mut simulation, case)
+    vary_rounds(scenario).into_iter().try_for_each(|scenario| {
+        let mut simulation = return_after_absence(scenario, 400)?;
+        simulation.run_for(Duration::from_secs(wait_seconds))?;
+        assert_participation(&mut simulation, case)
+    })
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! Events and messages leave their queues whatever their server waits for, and whatever its settings.
 
 use crate::bandwidth::MAX_LATENCY;
-use crate::distance::create_nearby_scenario;
+use crate::distance::{create_nearby_scenario, use_shortest_rounds};
 use crate::support::*;
 use rampart_core::link::compute_wire_bytes;
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
-use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, MessageClass, Simulation};
+use rampart_testbed::simulator::{
+    CrashKind, LinkEffect, LinkRule, MessageClass, Scenario, Simulation,
+};
 use rampart_types::{MAX_BODY_BYTES, MIN_LINK_BYTES_PER_SECOND, ServerIndex, encode};
 use std::time::Duration;
 
@@ -96,7 +98,13 @@ fn start_with_link_rates(
     link_rates: [Option<u64>; 4],
     liar_count: usize,
 ) -> TestResult<Simulation> {
-    let mut scenario = create_nearby_scenario(4, liar_count, &[Behaviour::NoAcks]);
+    start_idle_servers(create_nearby_scenario(4, liar_count, &[Behaviour::NoAcks]), link_rates)
+}
+
+fn start_idle_servers(
+    mut scenario: Scenario,
+    link_rates: [Option<u64>; 4],
+) -> TestResult<Simulation> {
     scenario.load.events_per_second = 0.0;
     for (server, link_rate) in scenario.committee.iter().zip(link_rates) {
         let mut config = scenario.consensus_config.clone();
@@ -148,9 +156,12 @@ fn the_link_rate_of_one_peer_counts_only_while_the_quorum_needs_that_peer() -> T
 
 /// Offers 200 KB/s to server 0 for 15 s while server 1 has the lowest link rate and server 3 is
 /// down. Returns the numbers of refused events, and of admitted ones that are unsaved 5 s later.
-fn run_beside_lowest_link_rate(is_rate_announced: bool) -> TestResult<(usize, usize)> {
+fn run_beside_lowest_link_rate(
+    scenario: Scenario,
+    is_rate_announced: bool,
+) -> TestResult<(usize, usize)> {
     let link_rates = [None, Some(MIN_LINK_BYTES_PER_SECOND), None, None];
-    let mut simulation = start_with_link_rates(link_rates, 0)?;
+    let mut simulation = start_idle_servers(scenario, link_rates)?;
     if !is_rate_announced {
         let rule = LinkRule::new(build_set([1]), build_set(0..4), LinkEffect::Drop(1.0));
         simulation.add_rule(rule.with_selector(is_link_rate));
@@ -172,10 +183,14 @@ fn run_beside_lowest_link_rate(is_rate_announced: bool) -> TestResult<(usize, us
 
 #[test]
 fn one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order() {
-    let counts = run_beside_lowest_link_rate(false).unwrap();
+    // Pins take two `gc_depth`, which is under 5 s only with the shortest rounds (K14).
+    let scenario = create_nearby_scenario(4, 0, &[]);
+    let counts = run_beside_lowest_link_rate(use_shortest_rounds(scenario.clone()), false).unwrap();
     assert_eq!(counts, (0, 0), "control: refused and unsaved events");
-    let counts = run_beside_lowest_link_rate(true).unwrap();
-    assert_eq!(counts, (0, 0), "refused and unsaved events");
+    for scenario in [scenario.clone(), use_shortest_rounds(scenario)] {
+        let counts = run_beside_lowest_link_rate(scenario, true).unwrap();
+        assert_eq!(counts, (0, 0), "refused and unsaved events");
+    }
 }
 
 /// Offers 330 KB/s to server 0 for 20 s while server 3 is down, which exceeds the receivers' bursts.
