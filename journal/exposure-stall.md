@@ -69,3 +69,28 @@ Each wait was switched off in the model of 40 servers, two of them with 14% of a
 
 None was deleted. Those that gain nothing here [gain on slow links](waits.md), and the model's verification seldom has a backlog at this load. Limiting the wait beside excluded authors to 3 s closes
 [fixtest17-03](bugs/fixtest17-03-slow-peer-beside-excluded.md) on four servers. It stays, because at 400 one late honest server would then make each server fetch chains of 133 authors from 266 peers.
+
+## Rounds that outrun a needed server
+
+With the first two changes, 400 real servers sent no vote and 5.5 GB of control messages under this attack, and throttled no read. They still refused 58%, with a median of 9.1 s.
+The consensus threads of one host's two servers took 260 to 290 ms a round; the median was 39 ms, and the next slowest took 95. Rounds ran at 4.5 a second, so those two fell up to 22 rounds behind.
+Every batch needed them. Once the liars were avoided every round did too, and took 0.5 to 1 s.
+
+The model shows it once a round's fixed cost exceeds the interval. The table is for 64 servers, two of them with 6% of a core.
+
+| Rounds | p99, s | Refused |
+|---|---|---|
+| 200 ms, three seeds | 20, 24, infinite | 23, 47, 35% |
+| 400 ms while over `f` batches lack their quorum after four rounds | 4.6 | 2.3% |
+| The same with 600 ms | 4.7 | 0.4% |
+| 400 ms, after three rounds | 4.4 | 0.4% |
+| Chosen: the same, if they are also most batches of their round; three seeds | 3.7, 3.9, 4.4 | 0.2, 0.8, 0.9% |
+
+Without liars the p99 is 2.05 s instead of 2.01, and in a flood 3.0 s instead of 3.3. Where full uplinks delay the batches, longer rounds only cost:
+`batch-for-quorum,delay-acks` in a flood takes 3.6 and 3.1 s instead of 2.9 and 2.6 on 31 servers. A server that needs over `max_round_interval_ms` for a round still falls behind.
+
+## Tests with the defaults
+
+The scaled scenarios now count compact vertices, and those of distant servers use the default rounds. Four tests of `bandwidth` keep canonical vertices, because they pass only with some seeds in either encoding:
+with canonical ones, 7 of 36 seeds of the short overload refuse events, and 6 of 8 of the shortage of CPU time exceed 5 s.
+An allowance that grows at three quarters of the drain rate lowered the refusing seeds from 5 to 2 of 24. It was not kept, because that shortage then took 6.3 s in the test's seed.

@@ -129,6 +129,17 @@ fn a_slow_server_beside_liars_that_acknowledge_nothing_closes_no_window() {
     }
 }
 
+/// Two servers need more than 200 ms of CPU time for a round. With rounds of 200 ms, the p99 is 20 s and 23% are refused.
+#[test]
+fn rounds_slow_down_for_slow_servers_whose_acknowledgements_every_batch_needs() {
+    assert_latency(
+        "--servers 64 --uplink-mbit 20 --rate 3000 --max-round-interval-ms 400 --warm-up-seconds 5 --seconds 10 \
+         --slow-server-count 2 --slow-server-cpu-percent 6 --slow-server-delay-ms 30 \
+         --behaviour equivocate-in-turn,no-acks,drop-retries --onset-round 30",
+        1,
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue K25")]
 fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
@@ -181,10 +192,12 @@ fn commits_take_under_5_seconds_on_slow_links_while_liars_withhold_vertices_from
 fn no_seed_takes_over_5_seconds_on_slow_links_while_liars_withhold_vertices_from_some() {
     assert_latency(&format!("{WITHHOLDING_ARGUMENTS} --crashed-percent 33 --seed 4"), 0);
     for seed in 4..100 {
-        let p99 =
-            measure_p99(&format!("{WITHHOLDING_ARGUMENTS} {WITHHOLDING_ATTACK} --seed {seed}"), 5);
+        let report =
+            run_model(&format!("{WITHHOLDING_ARGUMENTS} {WITHHOLDING_ATTACK} --seed {seed}"));
+        // Only a seed that shows the issue may refuse events.
+        assert_refused_percent(&report, if report.quantiles[1] < MAX_LATENCY { 0 } else { 5 });
         // The slowest of the seeds below 30 takes 14.7 s.
-        assert_known_delay("model-01", p99, MAX_LATENCY, 18);
+        assert_known_delay("model-01", report.quantiles[1], MAX_LATENCY, 18);
     }
 }
 
@@ -226,11 +239,15 @@ fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
 #[test]
 #[should_panic(expected = "known issue K30")]
 fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers() {
+    let (arguments, resources) =
+        ("--servers 31 --seconds 8", "--uplink-mbit 6 --rate 930 --machine-packet-rate 800");
+    let p99 = measure_p99(&format!("{arguments} {resources} --canonical-vertices"), 6);
+    assert!(p99 < Duration::from_secs(11), "regression of K30: {p99:?}");
     assert_known_latency(
         "K30",
-        "--servers 31 --seconds 8",
+        arguments,
         "--uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
-        "--uplink-mbit 6 --rate 930 --machine-packet-rate 800",
-        RegressionBounds::new(11, 6),
+        resources,
+        RegressionBounds::new(11, 22),
     );
 }

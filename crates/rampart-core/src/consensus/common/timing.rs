@@ -43,6 +43,8 @@ pub enum Load {
     /// The load is light, but rounds, commits or acknowledgements are late.
     Delayed,
     High,
+    /// The load is high, and the batches wait for servers that lag behind the rounds.
+    Backlogged,
 }
 
 /// The pacing interval and the estimated duration of a round.
@@ -178,6 +180,7 @@ impl Timing {
     fn get_load_interval(&self) -> Duration {
         match self.load {
             Load::High => self.config.round_interval,
+            Load::Backlogged => self.config.max_round_interval.max(self.config.round_interval),
             Load::Delayed => (self.config.light_round_interval.min(MAX_DELAYED_INTERVAL))
                 .max(self.config.round_interval),
             Load::Idle | Load::Light => {

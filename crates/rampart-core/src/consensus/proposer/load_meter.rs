@@ -35,6 +35,8 @@ pub struct LoadMeter {
     averaged_at: Timestamp,
     high_until: Timestamp,
     delayed_until: Timestamp,
+    /// Whether most batches of a recent round lack their quorum.
+    is_backlogged: bool,
     /// The round from which this server is idle, unless it has work of its own.
     active_until: Round,
     /// The same for the peers, as far as this server's requests and the batches of honest authors
@@ -51,6 +53,7 @@ impl LoadMeter {
             averaged_at: now,
             high_until: Timestamp::ZERO,
             delayed_until: Timestamp::ZERO,
+            is_backlogged: false,
             active_until: Round(0),
             requested_until: Round(0),
         }
@@ -86,6 +89,10 @@ impl LoadMeter {
             view.dag.count_acknowledgers(batch_round, *author) < committee.get_quorum()
         };
         let late_count = authors.unwrap_or_default().iter().filter(lacks_quorum).count();
+        // One of over `f` authors is honest, so an honest server that its quorum needs lags. Its cost
+        // for each round may exceed the interval, and its backlog would then grow without bound.
+        let batch_count = authors.unwrap_or_default().len();
+        self.is_backlogged = late_count > committee.get_max_faulty().max(batch_count / 2);
         let light_interval = view.timing.get_config().light_round_interval;
         if round > stored_round + max_lag
             || view.timing.get_active_round_duration() > light_interval * 9 / 8
@@ -141,6 +148,7 @@ impl LoadMeter {
     /// Returns the load in `round` of a server that `has_local_work` or not.
     pub fn get_load(&self, now: Timestamp, round: Round, has_local_work: bool) -> Load {
         match has_local_work || round < self.active_until {
+            true if now < self.high_until && self.is_backlogged => Load::Backlogged,
             true if now < self.high_until => Load::High,
             true if now < self.delayed_until => Load::Delayed,
             true => Load::Light,
