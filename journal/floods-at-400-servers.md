@@ -96,3 +96,30 @@ The earlier failures appeared only at 400 real servers, where 133 liars and 267 
 1. Do the equivocation attack and the two floods now stay under 5 s? If not, which stage of which server is late? Every server's metrics are sampled every 2 s, and seven hosts are profiled.
 2. Does the cheaper shard encoder restore T1 and T7?
 3. With five servers on a host, where do 1,000 servers spend their time?
+
+## Fourth result
+
+Commit `4d900e0e`, on hosts that all lack AVX-512 IFMA, unlike most earlier ones. The median host lost 5% of its CPU time, and the worst 52 to 59%. One run each, of 25 to 30 s. The liars started in round 45.
+
+| Run at peak | p50, s | p99 | Receipt's p99 | Refused | Unknown | Cores a server |
+|---|---|---|---|---|---|---|
+| No liars | 2.77 | 4.17 | 2.51 | 0.13% | 0 | 0.94 |
+| `equivocate-in-turn,no-acks,drop-retries` | 9.1 | Infinite | 14.9 | 58% | 4.3% | 0.56 |
+| `flood-within-rules` | 19.3 | Infinite | 13.5 | 35% | 1.4% | 1.06 |
+| `flood,flood-forwards,bad-shares` | 8.2 | 14.8 | 13.5 | 51% | 0.08% | 0.83 |
+| `batch-for-quorum,delay-acks,flood-within-rules,request-large-batches` | 4.6 | 8.4 | 6.9 | 16% | 0 | 0.96 |
+| 1,000 servers | 28.4 | Infinite | 13.4 | 57% | 0.6% | 0.57 |
+
+Among 1,000 servers, 20 saved no event without failover. The other runs passed every check.
+
+- The prediction that the fixes suffice was wrong. The votes of V9 and the throttled reads are gone, and control messages are back at 5.5 GB.
+- One host decided the first three attacks. Its two servers needed 260 to 410 ms of consensus-thread time for each round, where the median server needed 39 ms. They lagged before the onset, and every batch then needed them.
+- U5's receive buffer of 12 KB was below one segment of these hosts. It silenced 12 to 24% of the flooders' links for 2 to 10 s, which turned the floods into delay attacks.
+- Without liars, the prover took 0.14 core, sealing 0.10, and the events' signatures 0.27. A longer purge delay of the allocator, on every second host, gained nothing.
+
+## Fifth question
+
+Rounds now slow down for a lagging server that batches need, the buffer holds a segment, and flooders are avoided at once. Only these hosts have shown the failures, with their MTU and their uneven speed.
+
+1. Do the three attacks pass now? Hosts differ between clusters, so `4d900e0e` repeats one flood on the same hosts.
+2. Does `verification_load_percent = 15` lower the CPU time at peak without raising the latency?
