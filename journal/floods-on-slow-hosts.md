@@ -82,8 +82,24 @@ Commit `4d900e0e` lacks the reports of flooders, the shorter burst and the floor
 | A ban for oversized forwards | Not built. It stops only liars that send them |
 | Ordering on fewer than `q` acknowledgements | Not built. Liars that send no checkpoint shares need every honest server again |
 
+## The fetcher's waits
+
+Each was removed in turn in the model, with 25 or 31 servers and three seeds of each scenario. None was deleted.
+
+| Wait | Without it |
+|---|---|
+| Half a repair interval for a parent in flight | `reveal-selectively,intermittent` at 1.2 Mbit/s: a worst p99 of 3.8 s instead of 2.9 |
+| Two rounds for a pending version | The same: 3.7 s |
+| The interval between requests for overdue vertices | The same: 5.0 s, and three times the requests |
+| A batch's time in transit | The same: 5.3 s. Without liars, 17 times the requests |
+| Four rounds before twins are requested again | `equivocate-per-server,wide-vertices`: up to 1 s more, and twice the requests |
+| The expected time of a requested chain | No difference in nine scenarios, which hardly reach it. So its gain is unknown |
+
 ## Open
 
 - Beside `f` liars every honest server is needed, and it must process their batches: 85% more bytes than the peak load. One that cannot do so slows all commits.
 - Liars that forward like honest origins still take the relays' spare rate ([K28](bugs/K28-fresh-forwards-and-decoy.md)). Account quotas would not stop them, because they can forward old events of any account. Relays would also need the replay set.
 - 61 real processes could not be compared. The shared machine delayed the load generator by 3 to 13 s.
+  Among 31, one that `limit_cpu` held at 38% of the mean CPU time reproduces the failure: a median of 10 s before and after these changes, with 37 and 31% refused.
+- K27 and K28 are unchanged in eight modelled seeds: a p99 of 6.4 to 8.2 s, and 5 to 15% refused.
+- Of 49 modelled servers, 12 return after 60 s beside four flooders. The median is `current` after 50 s, and the slowest not within the run of 60 s.
