@@ -1,8 +1,6 @@
 // Renders the members and the disk from the status.
 
-import { formatDuration, formatNumber, getElement, setText } from "./dom.js";
-
-const DAY_MS = 86_400_000;
+import { formatNumber, getElement, setText } from "./dom.js";
 
 const formatBytes = (bytes) => `${(bytes / 1e9).toFixed(bytes < 1e9 ? 3 : 1)} GB`;
 const joinLines = (lines) => lines.filter(Boolean).join("\n");
@@ -20,13 +18,21 @@ export function renderMembers({ member_count: memberCount, configuration_number:
   setText("members-detail", joinLines(lines));
 }
 
-export function renderDisk({ disk, history }) {
-  setText("disk", disk ? `${formatBytes(disk.free_bytes)} free` : "–");
-  getElement("disk-progress").value = disk ? 1 - disk.free_bytes / disk.total_bytes : 0;
-  const growth = disk?.growth_bytes_per_day;
+export function renderDisk({ disk, history, storage }) {
+  const { used_bytes: usedBytes, capacity_bytes: capacityBytes, days_until_full: dayCount } = storage;
+  setText("disk", capacityBytes ? `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}` : formatBytes(usedBytes));
+  getElement("disk-progress").value = capacityBytes ? usedBytes / capacityBytes : 0;
+  const parts = [
+    `shards ${formatBytes(storage.shard_bytes)}`,
+    storage.max_bytes === null ? "archive" : `prunable ${formatBytes(storage.prunable_bytes)}`,
+    ...(disk ? [`${formatBytes(disk.free_bytes)} free on the file system`] : []),
+  ];
   const lines = [
-    growth > 0 && `full in ${formatDuration((DAY_MS * disk.free_bytes) / growth)}, at ${formatBytes(growth)} a day`,
+    parts.join(" · "),
+    dayCount !== null && `days until full: ${formatNumber(dayCount)}`,
     `full entries from position ${formatNumber(history.first_indexed_position)} · sealed up to ${formatNumber(history.sealed_position)}`,
+    storage.pruning_wait && `pruning waits: ${storage.pruning_wait}`,
+    storage.missing_shard_count > 0 && `shards to restore: ${formatNumber(storage.missing_shard_count)}`,
   ];
   setText("disk-detail", joinLines(lines));
 }
