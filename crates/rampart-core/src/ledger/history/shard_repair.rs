@@ -269,7 +269,7 @@ impl ShardRepair {
             self.start_step(scope, move |stores, _, target| {
                 check_next_shards(stores, position, target).map(Outcome::Checked)
             });
-        } else if !(may_download && self.start_rebuild(scope)) && !self.check_handover(scope) {
+        } else if !((may_download && self.start_rebuild(scope)) || self.check_handover(scope)) {
             self.urgent_position = None;
             self.start_scrub(scope);
         }

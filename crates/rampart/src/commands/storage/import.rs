@@ -11,7 +11,7 @@ use rampart_types::{
     BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Position, StripeRow,
 };
 use rayon::prelude::*;
-use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
+use std::{ops::Range, path::PathBuf, sync::Arc};
 
 /// They decode a stripe. No assignment has the last one, so a server keeps a shard with all of them.
 const DECODING_INDEXES: Range<u16> =
