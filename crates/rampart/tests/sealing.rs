@@ -201,6 +201,13 @@ fn pruned_members_and_a_pruned_mirror_serve_all_history() {
         cluster.restart(server);
     }
     cluster.wait_until_current(&[0, 1, 2, 3]);
+    let directory = cluster.get_directory().to_owned();
+    run_rampart(&directory, "keygen --output key.json --test-account 9999").expect_success();
+    let arguments = format!(
+        "submit --json --server {} --key key.json --kind registration --body text",
+        cluster.get_url(0)
+    );
+    let position = run_rampart(&directory, &arguments).expect_json(0)["entry"]["position"].clone();
     let events = register_accounts(&cluster, 0..7000);
     wait_until("all members prune", || {
         (0..4).all(|it| {
@@ -212,6 +219,16 @@ fn pruned_members_and_a_pruned_mirror_serve_all_history() {
         it["history"]["first_indexed_position"].as_u64() > Some(1000)
     });
     cluster.kill(0);
+
+    let erase = |server| {
+        run_rampart(&directory, &format!("erase --home server-{server} --position {position}"))
+    };
+    erase(0).expect_failure(1, "is pruned, so the server must run");
+    erase(3).expect_success();
+    let has_stub = |server| {
+        fetch_body(&cluster.get_url(server), "/v1/entries?from=1").contains("\"body\":null")
+    };
+    assert_eq!([2, 3].map(has_stub), [false, true]);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut expected_lines = None;

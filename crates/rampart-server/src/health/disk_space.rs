@@ -55,7 +55,7 @@ fn estimate_retained_share(handle: &ServerHandle) -> f64 {
     let storage = &handle.get_ledger_status().storage;
     let is_blocked = storage.pruning_wait.is_some_and(|it| it != PruningWait::Retention);
     let fragment_count = match handle.get_member_index() {
-        Some(_) if storage.shard_bytes > 0 => {
+        Some(_) if handle.get_config().shard_store_url.is_none() => {
             handle.get_configuration().get_committee().get_shard_fragment_count()
         }
         _ => 0,

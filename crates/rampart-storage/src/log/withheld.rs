@@ -159,8 +159,12 @@ impl LogMaintenance {
             if events.keys().any(|id| !erased_events.contains_key(id)) {
                 withheld.request_wal_erasure();
             }
-            *erased_events = events;
+            let has_changed = std::mem::replace(&mut *erased_events, events) != *erased_events;
             drop(erased_events);
+            // Pruned entries lose their bodies in each read, without a write.
+            if has_changed {
+                withheld.increment_revision();
+            }
             log.append_erased_stubs().map(drop)
         })
     }

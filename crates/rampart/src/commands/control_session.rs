@@ -41,7 +41,7 @@ impl ListArguments {
     }
 }
 
-fn select_url(server_url: Option<String>, home: &Home) -> Result<String> {
+pub(super) fn select_url(server_url: Option<String>, home: &Home) -> Result<String> {
     if let Some(url) = server_url {
         return Ok(url);
     }

@@ -1,12 +1,14 @@
 //! `rampart erase`: removes bodies from one server (E6).
 
+use super::control_session::select_url;
 use crate::output::{Output, print_diagnostic};
 use anyhow::{Context as _, Result, bail, ensure};
+use rampart_client::ServerClient;
 use rampart_server::Home;
 use rampart_storage::{
     AccountFile, ErasedEvents, FileDisk, is_erasure_complete, open_log_read_only,
 };
-use rampart_types::{Federation, MAX_JSON_INTEGER, Position};
+use rampart_types::{Entry, Federation, MAX_JSON_INTEGER, Position};
 use std::time::{Duration, Instant};
 use std::{io, path::PathBuf, sync::Arc};
 
@@ -48,12 +50,16 @@ pub fn run_erase(arguments: EraseArguments, output: Output) -> Result<()> {
         "is no longer erased. The running server fetches it if a peer has it"
     } else {
         let disk = Arc::new(FileDisk::open_read_only(&home.get_data_directory())?);
-        events = find_events(disk.clone(), &federation, &positions)?;
+        let first_position;
+        (events, first_position) = find_events(&home, disk.clone(), &federation, &positions)?;
         home.update_erased_events(|erased| {
             erased.extend(&events);
             Ok(())
         })?;
-        remove_bodies(&home, &federation, &disk, &events)?;
+        let (pruned_events, stored_events) =
+            events.clone().into_iter().partition(|it| it.1 < first_position);
+        remove_bodies(&home, &federation, &disk, &stored_events)?;
+        wait_for_stubs(&home, &federation, &pruned_events)?;
         archived_files.extend(rampart_storage::Disk::list_files(&*disk)?.into_keys());
         archived_files.retain(|name| name.starts_with("archived-"));
         "is erased on this server"
@@ -76,16 +82,47 @@ pub fn run_erase(arguments: EraseArguments, output: Output) -> Result<()> {
     output.print_result(&result, lines.collect::<Vec<_>>().join("\n"))
 }
 
-/// Returns the events at `positions`, unless one of them cannot be erased.
+/// Returns the entry at a pruned `position`, which only the running server can get from its peers.
+fn fetch_pruned_entry(home: &Home, federation: &Federation, position: Position) -> Result<Entry> {
+    let server = ServerClient::new(&select_url(None, home)?)?;
+    let reply =
+        crate::cli::block_on(async { Ok(server.get_inclusion_proof(position, None).await?) });
+    let reply = reply.with_context(|| {
+        format!("position {position} is pruned, so the server must run and fetch it")
+    })?;
+    Ok(reply.body.entry.to_entry_or_stub(&federation.id)?)
+}
+
+/// Waits until the running server has read the erasures of the pruned `events`.
+fn wait_for_stubs(home: &Home, federation: &Federation, events: &ErasedEvents) -> Result<()> {
+    let deadline = Instant::now() + REWRITE_TIMEOUT;
+    for position in events.values() {
+        while !fetch_pruned_entry(home, federation, *position)?.is_stub() {
+            ensure!(
+                Instant::now() < deadline,
+                "the erasure at position {position} is recorded, but the server still serves the body"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the events at `positions`, unless one of them cannot be erased, and the first stored position.
 fn find_events(
+    home: &Home,
     disk: Arc<FileDisk>,
     federation: &Federation,
     positions: &[Position],
-) -> Result<ErasedEvents> {
+) -> Result<(ErasedEvents, Position)> {
     let log = open_log_read_only(disk, federation, AccountFile::default())
         .context("cannot read the log")?;
     let find_event = |position: &Position| {
-        let Some(entry) = log.read_entry(*position)? else {
+        let entry = match *position < log.get_first_position() {
+            true => Some(fetch_pruned_entry(home, federation, *position)?),
+            false => log.read_entry(*position)?,
+        };
+        let Some(entry) = entry else {
             bail!(
                 "position {position} is beyond this server's log of {} entries",
                 log.get_log_size()
@@ -101,7 +138,7 @@ fn find_events(
         ensure!(event.get_body_length() > 0, "the event at position {position} has an empty body");
         Ok((event.get_id(), *position))
     };
-    positions.iter().map(find_event).collect()
+    Ok((positions.iter().map(find_event).collect::<Result<_>>()?, log.get_first_position()))
 }
 
 /// Waits for the running server's rewrites, or does them while no server has locked `data/`.

@@ -30,6 +30,15 @@ async fn find_differences(session: &Session, server: ServerIndex) -> Result<Diff
                 let is_equal = served_entry.is_ok_and(|it| is_same_entry(&it, entry));
                 differences.altered_count += u64::from(!is_proven || !is_equal);
             }
+            // N3: a server finds no ID before its first indexed position, but serves that position.
+            None if entry.position
+                < client.get_status().await?.body.history.first_indexed_position =>
+            {
+                let reply = client.get_inclusion_proof(entry.position, None).await?.body;
+                let served_entry = reply.entry.to_entry_or_stub(&session.get_federation().id);
+                differences.altered_count +=
+                    u64::from(!served_entry.is_ok_and(|it| is_same_entry(&it, entry)));
+            }
             Some(EventStatus::Pending) | None => differences.missing_count += 1,
         }
         let header = event.get_header();
