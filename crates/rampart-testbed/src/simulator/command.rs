@@ -40,6 +40,10 @@ pub struct SimulateArguments {
     /// Draws an erasure policy, and adds orders to the load.
     #[arg(long)]
     orders: bool,
+    /// Keeps the rules of an upgraded federation. Otherwise half of the seeds draw those of a new one,
+    /// some of them with small segments or pruning.
+    #[arg(long)]
+    upgraded: bool,
     /// Add, remove and replace members and rotate keys during each run
     #[arg(long, conflicts_with_all = ["sustained", "control_events", "switches"])]
     member_changes: bool,
@@ -95,6 +99,13 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         }
         if arguments.pruning {
             scenario = scenario.with_pruning();
+        }
+        if !(arguments.upgraded
+            || arguments.small_segments
+            || arguments.pruning
+            || arguments.sustained)
+        {
+            scenario = scenario.with_drawn_storage();
         }
         if arguments.switches {
             scenario = scenario.with_switches();

@@ -10,6 +10,8 @@ use rampart_types::{Position, ServerIndex, ServerSet};
 
 /// The pruned positions that each server must serve at the end of a run.
 const READ_COUNT: u64 = 3;
+/// Larger committees take minutes to fill the 17 segments that precede pruning.
+const MAX_DRAWN_PRUNING_SERVER_COUNT: usize = 7;
 
 impl Scenario {
     /// Draws small segments that every server prunes as early as it may. The faults start later, so
@@ -24,6 +26,23 @@ impl Scenario {
         scenario.fault_duration += delay;
         scenario.faults.iter_mut().for_each(|fault| fault.start += delay);
         scenario
+    }
+
+    /// Draws the rules of a new federation (E1, N4), which select a genesis of version 2, and for half
+    /// of those seeds also small segments or pruning. Half of all seeds stay an upgraded federation.
+    #[must_use]
+    pub fn with_drawn_storage(mut self) -> Self {
+        let random = &mut create_random(!self.seed, 26);
+        let variant = choose(random, &[0, 0, 0, 0, 1, 1, 2, 3]);
+        if variant > 0 {
+            self.parameters.drop_rejected_bodies = true;
+            self.parameters.registration_step = Some(choose(random, &[2, 65_536]));
+        }
+        match variant {
+            2 => self.with_small_segments(),
+            3 if self.committee.get_size() <= MAX_DRAWN_PRUNING_SERVER_COUNT => self.with_pruning(),
+            _ => self,
+        }
     }
 
     pub(super) fn has_pruning(&self) -> bool {

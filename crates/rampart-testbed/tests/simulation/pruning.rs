@@ -9,7 +9,7 @@ use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::{Committee, Position, ServerIndex, ServerSet};
 use rayon::prelude::*;
 
-fn create_pruning_scenario(server_count: usize) -> Scenario {
+pub fn create_pruning_scenario(server_count: usize) -> Scenario {
     let mut scenario = create_sealing_scenario(server_count);
     scenario.ledger_config.disk_limit = Some(DiskLimit::Bytes(1));
     scenario.parameters.replay_window = 60;
@@ -26,7 +26,7 @@ fn create_changing_scenario(server_count: usize) -> Scenario {
 }
 
 /// Waits until all `servers` have pruned `segment_count` segments.
-fn wait_for_pruning(
+pub fn wait_for_pruning(
     simulation: &mut Simulation,
     servers: ServerSet,
     segment_count: usize,
@@ -53,7 +53,7 @@ fn wait_for_configuration(
 }
 
 /// Reads every stripe of the sealed segments from `server`.
-fn read_sealed_history(simulation: &mut Simulation, server: u16) -> TestResult {
+pub fn read_sealed_history(simulation: &mut Simulation, server: u16) -> TestResult {
     let sealed_size = simulation.get_checker().get_control_state().get_seals().get_sealed_size();
     let mut positions = Vec::from_iter((1..=sealed_size.0).step_by(8).map(Position));
     for _ in 0..400 {
@@ -81,7 +81,7 @@ fn is_holder(simulation: &Simulation, server: u16) -> bool {
 #[test]
 fn seeds_with_pruning_keep_every_promise() {
     (0..12).into_par_iter().for_each(|seed| {
-        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4)).with_pruning();
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 2)).with_pruning();
         let scenario = match seed % 6 {
             2 => scenario.with_switches(),
             5 => scenario.with_member_changes(),

@@ -1,6 +1,6 @@
 //! Resumes beside crashes, lost disks, liars and live changes (R6, M13).
 
-use crate::support::*;
+use crate::{pruning, support::*};
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_core::resume::{PlanRefusal, ResumeOptions, ResumeStep};
 use rampart_testbed::byzantine::Behaviour;
@@ -248,6 +248,23 @@ fn create_member_scenario(seed: u64, server_count: usize) -> Scenario {
     (scenario.parameters.min_member_count, scenario.parameters.day_min_duration_ms) =
         (Some(4), 6000);
     scenario
+}
+
+/// Two servers lose their disks while `seal` records are in flight, and the other two have pruned.
+#[test]
+fn a_resume_of_pruned_servers_seals_the_voided_segments_again_and_keeps_all_history() {
+    run_seeds(4, |seed| {
+        let mut operators =
+            Operators::start(Scenario { seed, ..pruning::create_pruning_scenario(4) })?;
+        pruning::wait_for_pruning(&mut operators.simulation, operators.servers, 2)?;
+        operators.simulation.run_for(Duration::from_millis(70 * seed))?;
+        operators.stop_servers();
+        (2..4).for_each(|server| operators.simulation.wipe_disk(ServerIndex(server)));
+        operators.attempts.push(ResumeFiles::default());
+        assert_eq!(operators.restore_commits()?, Epoch(1));
+        (0..2).for_each(|server| operators.simulation.stop_server(ServerIndex(server)));
+        pruning::read_sealed_history(&mut operators.simulation, 3)
+    });
 }
 
 #[test]

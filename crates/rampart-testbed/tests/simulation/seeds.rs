@@ -25,6 +25,14 @@ fn first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_of_new_federations_keep_every_promise() {
+    let scenarios = (1000..1060)
+        .into_par_iter()
+        .map(|seed| Scenario::draw(seed, Committee::new(4)).with_drawn_storage());
+    assert_scenarios_pass(scenarios.filter(|it| it.parameters.drop_rejected_bodies));
+}
+
+#[test]
 fn sustained_seeds_make_progress_while_load_and_faults_continue() {
     // Larger committees and GC depths take up to a minute.
     let scenarios =

@@ -135,8 +135,14 @@ impl LogChecker {
     ) -> Result<(), String> {
         let (header, parameters) =
             (event.get_header(), &self.parameters[self.parameters.len() - 1]);
-        let is_submitted = self.submitted_events.get(&event.get_id()) == Some(event)
-            || self.own_events.lock().get(&event.get_id()) == Some(event);
+        let is_dropped = parameters.drop_rejected_bodies && verdict.is_rejection();
+        require(event.is_stub() == (is_dropped && event.get_body_length() > 0), || {
+            format!("{event:?} with verdict {verdict:?} does not follow E1")
+        })?;
+        let is_equal =
+            |it: &Event| if is_dropped { it.to_stub() == event.to_stub() } else { it == event };
+        let is_submitted = self.submitted_events.get(&event.get_id()).is_some_and(is_equal)
+            || self.own_events.lock().get(&event.get_id()).is_some_and(is_equal);
         require(is_submitted || self.is_signed_by_liars(event), || {
             format!("no client signed {event:?}")
         })?;
@@ -145,6 +151,10 @@ impl LogChecker {
             format!("expiry_position {} is outside {allowed_expiries:?}", header.expiry_position)
         })?;
         let age = self.registration_days.get(&header.account).map(|day| self.day.0 - day.0);
+        let work_bits = || {
+            let count = self.registration_days.values().filter(|day| **day == self.day).count();
+            parameters.registration_step.map_or(0, |step| count as u64 / step)
+        };
         let expected = match (header.kind, age) {
             (EventKind::Control, _) if self.control_state.is_authorized(&header.account) => {
                 let policy = self.control_state.get_erasure_policy();
@@ -153,6 +163,9 @@ impl LogChecker {
             }
             (EventKind::Control, _) => Verdict::Unauthorized,
             (EventKind::Registration, Some(_)) => Verdict::AlreadyRegistered,
+            (EventKind::Registration, None) if event.get_id().count_work_bits() < work_bits() => {
+                Verdict::InsufficientWork
+            }
             (EventKind::Registration, None) => {
                 self.registration_days.insert(header.account, self.day);
                 Verdict::Accepted
