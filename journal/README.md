@@ -58,6 +58,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Review of the redesign](redesign-review.md)
 - [Review of the short-wave commit rule](short-wave-review.md)
 - [Seals and snapshots derive from the entries, apart from execution](sealing.md)
+- [Pruning rests on one way to fetch a sealed stripe](pruning.md)
 - [Second review of the redesign](second-review.md)
 - [Segments of self-describing records](segments.md)
 - [Send checkpoint shares through aggregators](share-aggregators.md)
