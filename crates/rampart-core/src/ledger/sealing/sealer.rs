@@ -83,6 +83,8 @@ pub(in crate::ledger) struct Sealer {
     max_encoded_size: Position,
     retry_at: Timestamp,
     retry_delay: Duration,
+    /// The entries by which the encoding may be behind the log and still use only idle CPU time.
+    max_idle_lag: u64,
     /// Since when a job has always been due.
     busy_since: Option<Timestamp>,
     /// Fetches the bodies for which the worker waits.
@@ -107,6 +109,7 @@ impl Sealer {
             max_encoded_size: Position(0),
             retry_at: Timestamp::ZERO,
             retry_delay: MIN_RETRY_DELAY,
+            max_idle_lag: context.federation.get_parameters().replay_window / 2,
             busy_since: None,
             body_poll: None,
             missing_position: Position(0),
@@ -221,8 +224,11 @@ impl Sealer {
             && let Some(worker) = self.worker.take()
         {
             let busy_since = *self.busy_since.get_or_insert(effects.now);
+            // Pruning keeps two replay windows, so a smaller lag does not delay it.
+            let is_overdue = effects.now >= busy_since + MAX_IDLE_ENCODING_DURATION
+                || log.get_head().log_size > self.status.encoded_size + self.max_idle_lag;
             let kind = match worker.has_input() {
-                true if effects.now < busy_since + MAX_IDLE_ENCODING_DURATION => JobKind::Encoding,
+                true if !is_overdue => JobKind::Encoding,
                 true => JobKind::OverdueEncoding,
                 false => JobKind::History,
             };
