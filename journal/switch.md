@@ -38,6 +38,9 @@ once, during five changes of `gc_depth`. The pause is the longest time without a
 | Events | 150,521 saved; none refused or unknown; 410 duplicates dropped, summed over the servers |
 | Latency | p50 76 ms, p99 140 ms, at most 224 ms |
 
+A new DAG has measured no load, so it started with the light interval. With the intervals of 400 servers, seven nearby simulated servers paused for 1.35 s.
+They pause for 0.83 s since the first two waves take the shortest interval.
+
 No wide-area run has measured a switch.
 
 `simulate --switches` passed 1,499 of the seeds 1000 to 2499. Seed 2350 failed in an injected read outage at a start, and passes since the simulated

@@ -204,3 +204,23 @@ fn a_server_that_misses_five_changes_stores_each_transition() -> TestResult {
     assert_eq!(get_view(&simulation, 3).consensus.configuration_number.0, 5);
     Ok(())
 }
+
+/// With the round intervals of 400 servers, and a light load.
+#[test]
+fn a_switch_pauses_the_log_for_under_a_second() -> TestResult {
+    let mut scenario = crate::distance::create_nearby_scenario(7, 0, &[]);
+    let config = &mut scenario.consensus_config;
+    config.set_round_interval(Duration::from_millis(200));
+    config.light_round_interval = Duration::from_millis(330);
+    config.idle_round_interval = Duration::from_millis(1800);
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.change_parameters(&[("gc_depth", 20)]);
+    simulation.run_until("the change is activated", |it| get_served_number(it) == 1)?;
+    let (started_at, final_position) = (simulation.get_time(), get_final_position(&simulation));
+    simulation.run_until("all servers have a later entry", |simulation| {
+        (0..7).all(|server| get_view(simulation, server).get_served_size() > final_position)
+    })?;
+    let pause = simulation.get_time() - started_at;
+    assert!(pause < Duration::from_secs(1), "{pause:?}");
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! Selects the round interval, and asks the peers for rounds (Z1).
 
 use super::Consensus;
+use crate::consensus::common::Load;
 use crate::protocol::ConsensusMessage;
 use rampart_types::Round;
 
@@ -26,7 +27,13 @@ impl Consensus {
             self.load_meter.update_rates(now, self.link_rates.find_quorum_rate(&self.view));
         }
         self.request_activity();
-        let load = self.load_meter.get_load(now, quorum_round, self.has_local_work());
+        // The log pauses from a switch until the second commit of the new DAG (M8).
+        let follows_switch = self.view.context.federation.configuration.number.0 > 0
+            && quorum_round.0 < 2 * self.view.get_parameters().wave_length;
+        let load = match follows_switch {
+            true => Load::High,
+            false => self.load_meter.get_load(now, quorum_round, self.has_local_work()),
+        };
         self.view.timing.set_load(load, now);
     }
 
