@@ -47,6 +47,17 @@ until the timeout, and 0.98 s once they answered with 202.
 
 The 100 servers refused events from the sixth second on, before the proposal, so that run does not measure a pause. Its addition took 102 s.
 
+Release builds of 100 servers then ran `benchmarks/member_changes.py` on the shared machine. A pause is about eight rounds: the spread of the servers' switches, the handshake,
+one wave, and a first commit that orders no batch.
+
+| Rounds | Load average | No change | Addition | Removal | Rotation |
+|---|---|---|---|---|---|
+| 22 ms, which last about 300 ms | 360 to 490 | 0.7, 0.8 s | 2.5, 3.3, 3.9 s | 7.4 s | |
+| 150 ms | 280 | 0.6 s | 2.0 s | 1.4 s | 1.4 s |
+
+Most events of the second run stayed unknown, which I first took for a stall. In a repetition the servers' queues were empty, and the generator was up to 17 s
+behind its schedule with 0.2 cores, also before the change. Another, with one rotation, saved 99,410 of 99,756 events within a timeout of 8 s.
+
 `simulate --member-changes` passed the seeds 1000 to 1699.
 
 ## Attacks on the key generation
