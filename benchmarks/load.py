@@ -52,9 +52,11 @@ def measure_costs(cluster: Cluster, seconds: float) -> None:
     """Prints the machine's totals and the cores of each thread name, as rates over `seconds`."""
     readers = {"machine": read_machine_totals, "threads": cluster.read_thread_cpu_seconds}
     initial_totals = {name: (time.monotonic(), read()) for name, read in readers.items()}
-    initial_metrics = cluster.get_metrics(1)
+    # Server 0 is the busiest.
+    server_index = min(1, len(cluster.servers) - 1)
+    initial_metrics = cluster.get_metrics(server_index)
     time.sleep(seconds)
-    print_round_costs(initial_metrics, cluster.get_metrics(1))
+    print_round_costs(initial_metrics, cluster.get_metrics(server_index))
     for name, (started_at, initial) in initial_totals.items():
         elapsed = time.monotonic() - started_at
         rates = {key: (total - initial.get(key, 0)) / elapsed for key, total in readers[name]().items()}
