@@ -31,8 +31,9 @@ Fragment requests are answered in jobs and not in the uplink's turn, because a r
 ## Wrong guesses
 
 - **A full shard store should let pruning skip its check.** Shards reach `data/` first, so only the reserve decides. The extra rule deleted a segment whose shard was damaged, after a single refused write.
-- **Segments of 512 KiB suit a test at 2,000 events/s.** Seals are sequential, so at most one segment is sealed in each commit latency. On a machine with a load average of 300, sealing fell behind,
-  and `data/` reached 234 MB under a limit of 26 MB. The default segment lasts 40 s at 30,000 events/s.
+- **Small segments make sealing fall behind.** Seals are sequential, so at most one segment is sealed in each commit latency, and that seemed to explain a `data/` of 234 MB
+  under a limit of 26 MB. With segments of 1 MiB at 5,000 events/s it reached 390 MB. The cause was the encoder's idle priority on a saturated machine, which allowed a lag of a minute.
+  It now also ends at a lag of half a replay window, and the same run peaks at 56 MB.
 - **A replay window of 10,000 suits 5,000 events/s.** The generator signs a second ahead, so nine in ten events expired.
 - **All seals of a simulated run can share one timeout again.** That holds unless the twin limit is 0, where a round takes 60 intervals and a seal 25 s. Voting on several unsealed segments at once would remove the exception.
 
