@@ -50,6 +50,9 @@ With 7% instead of 5%, about a third of the others' time, the p99.9 is 4.1 s, an
 | Flooders are reported (V7) | 2.2 to 3.4 | 1 |
 | And the total's burst is 0.25 s instead of 1 s | 2.0 to 2.3 | 0 |
 
+On 31 real processes whose liars have three times the link, that attack had a p99 of 6.0 s and 1.2% refused before all changes, and 3.1 s and none after (one run each, at load averages of 11 and 20).
+Side by side at a load average of 130, with the generator 0.2 to 0.4 s late, they had 13.8 s and 40%, and 7.7 s and 20%.
+
 The memory of floods, the split requests, the rotation and the credit of paused peers have unit tests, but no measured gain of their own. The model has no paused links, and a committee that it runs in a minute fits a source's burst.
 
 ## 400 real servers, with the first changes
