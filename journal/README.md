@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Twins that one honest server references and its peers refuse](twins.md)
 - [What a round costs the consensus machine](round-cost.md)
 - [What limits 100 servers on one machine](one-machine-limits.md)
+- [Where a server's CPU time goes at 400 servers](server-cost.md)
 - [What one event costs a server](event-cost.md)
 - [What the nginx site stores and publishes](proxy-site.md)
 - [Why floods are slow on real servers](floods.md)

@@ -45,5 +45,5 @@ I did not establish why run 3 is faster; the rebuild had just read the whole log
 
 ## Open
 
-- Reading the candidates of a page concurrently would shorten a cold read.
+- [Concurrent reads of the candidates](server-cost.md#cold-reads-of-an-account) have since shortened a cold read. Those of a proof are still sequential.
 - A rare prefix costs a scan of 8 B an entry, and each filtered stream runs its own search for each commit. Many filtered subscribers are unmeasured.
