@@ -146,6 +146,13 @@ impl WithheldBodies {
     }
 }
 
+impl super::LogReader {
+    /// Returns the erased events whose bodies reads omit now. A change raises the body revision.
+    pub fn list_erased_events(&self) -> ErasedEvents {
+        self.log.withheld.erased_events.read().clone()
+    }
+}
+
 impl LogMaintenance {
     /// Replaces the list of erased events. Readers get their stubs when this returns, and
     /// [`Self::run_step`] removes their bodies from the disk. The ledger fetches all others again.

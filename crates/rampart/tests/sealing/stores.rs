@@ -250,6 +250,14 @@ fn pruned_segments_are_exported_audited_and_restored_after_the_loss_of_all_shard
     let report = run_rampart(&directory, &format!("audit --json --home server-1 --history {url}"));
     assert_eq!(report.expect_json(0)["first_position"], 1);
 
+    for (option, has_body) in [("", false), (" --undo", true)] {
+        run_rampart(&directory, &format!("erase --home server-0 --position {position}{option}"))
+            .expect_success();
+        wait_until("the export of the pruned segment follows erased.json", || {
+            has_exported_body(&cluster, &url, position) == Some(has_body)
+        });
+    }
+
     for server in 0..4 {
         cluster.kill(server);
         fs::remove_file(directory.join(format!("shards-{server}/shard-0-0"))).unwrap();

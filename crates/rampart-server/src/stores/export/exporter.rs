@@ -14,7 +14,7 @@ use rampart_types::{
     BodyPolicy, ConfigurationNumber, Day, Digest, Entry, ErasureTarget, Position, Seal, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{io, iter::successors};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,7 +52,7 @@ struct Task {
 }
 
 /// The values whose change can make a pass necessary.
-type Trigger = (usize, BodyPolicy, u64, u64, ConfigurationNumber, Day, Option<SystemTime>);
+type Trigger = (usize, BodyPolicy, u64, u64, ConfigurationNumber, Day);
 
 impl Exporter {
     pub fn new(
@@ -101,7 +101,6 @@ impl Exporter {
             self.handle.get_log_reader().get_body_revision(),
             self.handle.get_chain().get_latest_configuration().number,
             self.handle.get_label().day,
-            self.home.get_erased_path().metadata().and_then(|it| it.modified()).ok(),
         )
     }
 
@@ -120,7 +119,7 @@ impl Exporter {
         let seals: Vec<_> =
             successors(log.find_seal(Position(1)), |it| log.find_seal(it.last_position + 1))
                 .collect();
-        let tasks = self.list_tasks(&listing, &seals)?;
+        let tasks = self.list_tasks(&listing, &seals);
         let (started_at, mut pending_count, mut read_result) =
             (Instant::now(), tasks.len(), Ok(()));
         report.set_pending_count(pending_count);
@@ -163,8 +162,9 @@ impl Exporter {
     }
 
     /// Returns the rewrites first.
-    fn list_tasks(&self, listing: &Listing, seals: &[Seal]) -> io::Result<Vec<Task>> {
-        let erased_events = self.home.read_erased_events().map_err(io::Error::other)?;
+    fn list_tasks(&self, listing: &Listing, seals: &[Seal]) -> Vec<Task> {
+        // After `erase --undo`, the log omits a body until it has loaded the new `erased.json`.
+        let erased_events = self.handle.get_log_reader().list_erased_events();
         let build_target = |(id, position)| (position, ErasureTarget { position, id });
         let erased_targets: BTreeMap<_, _> = erased_events.into_iter().map(build_target).collect();
         let policy = self.handle.get_body_policy();
@@ -192,7 +192,7 @@ impl Exporter {
         };
         let mut tasks: Vec<_> = seals.iter().filter_map(build_task).collect();
         tasks.sort_by_key(|task| task.old_names.is_empty());
-        Ok(tasks)
+        tasks
     }
 
     /// The outer error is the store's, and the inner one is that of a read of the log.
@@ -235,18 +235,11 @@ impl Exporter {
         old_export: &mut ExportReader,
     ) -> io::Result<(EntryPage, u64)> {
         let mut page = match self.read_page(self.handle.get_log_reader(), position) {
-            // The removal of a body must not depend on peers.
-            Err(StoreError::Pruned(_)) if !task.old_names.is_empty() => {
-                Some(old_export.read_listed_page(position)?)
-                    .filter(|page| page.first_position == position)
-                    .ok_or_else(|| io::Error::other("its segment was pruned during the export"))?
-            }
             Err(StoreError::Pruned(_)) => {
-                let stripe = self.runtime.block_on(self.handle.read_stripe(position));
-                let stripe = stripe
-                    .ok_or_else(|| io::Error::other("the peers have not supplied its stripe"))?;
-                let log = self.handle.get_log_reader().with_old_stripes(vec![stripe]);
-                self.read_page(&log, position).map_err(io::Error::other)?
+                match self.read_reusable_page(position, task, old_export)? {
+                    Some(page) => page,
+                    None => self.fetch_pruned_page(position)?,
+                }
             }
             result => result.map_err(io::Error::other)?,
         };
@@ -267,6 +260,37 @@ impl Exporter {
             0 => Err(io::Error::other("the log ends before it")),
             entry_count => Ok((page, entry_count as u64)),
         }
+    }
+
+    /// Returns the exported page at `position`, so that the removal of a body does not depend on
+    /// peers. Returns `None` if that page lacks a body that is no longer withheld.
+    fn read_reusable_page(
+        &self,
+        position: Position,
+        task: &Task,
+        old_export: &mut ExportReader,
+    ) -> io::Result<Option<EntryPage>> {
+        if task.old_names.is_empty() {
+            return Ok(None);
+        }
+        let page = old_export.read_listed_page(position)?;
+        let (entries, _) =
+            page.verify_inclusion(&self.handle.get_federation().id).map_err(io::Error::other)?;
+        let policy = self.handle.get_body_policy();
+        let lacks_body = |entry: &Entry| {
+            entry.is_stub()
+                && !policy.drops_body(entry)
+                && ErasureTarget::from_entry(entry)
+                    .is_some_and(|it| !task.withheld_targets.contains(&it))
+        };
+        Ok((page.first_position == position && !entries.iter().any(lacks_body)).then_some(page))
+    }
+
+    fn fetch_pruned_page(&self, position: Position) -> io::Result<EntryPage> {
+        let stripe = (self.runtime.block_on(self.handle.read_stripe(position)))
+            .ok_or_else(|| io::Error::other("the peers have not supplied its stripe"))?;
+        let log = self.handle.get_log_reader().with_old_stripes(vec![stripe]);
+        self.read_page(&log, position).map_err(io::Error::other)
     }
 
     fn read_page(&self, log: &LogReader, position: Position) -> Result<EntryPage, StoreError> {
