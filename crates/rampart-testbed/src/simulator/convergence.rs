@@ -12,6 +12,10 @@ pub(super) const TIMEOUT_ROUND_COUNT: u32 = 4000;
 /// The delays of [`SlowServers`] that extend that timeout.
 const TIMEOUT_DELAY_COUNT: u32 = 200;
 
+/// A disk scan reads all logs and shards, which grow in every round under a liar's load. The interval
+/// between scans is the time since the first one divided by this, so a timeout takes about 60 scans.
+const SCAN_BACKOFF_DIVISOR: u32 = 8;
+
 /// The summary of a run that kept every promise. Equal scenarios give equal summaries.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunSummary {
@@ -19,6 +23,8 @@ pub struct RunSummary {
     /// The time from the end of the faults until the run converged.
     pub convergence_duration: Duration,
     pub action_count: u64,
+    /// The times that the convergence check has read the servers' disks.
+    pub disk_scan_count: u64,
     /// The times that the honest processes which still run have become followers.
     pub follower_entry_count: u64,
     pub round: Round,
@@ -90,6 +96,8 @@ impl Simulation {
         let (mut sealed_count, mut sealed_at) = (self.get_sealed_count(), healed_at);
         let mut unprobed_servers = running_servers;
         let step = self.scenario.consensus_config.round_interval;
+        let timeout = step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT;
+        let (mut first_scan_at, mut next_scan_at) = (None, healed_at);
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
@@ -100,22 +108,29 @@ impl Simulation {
             {
                 (sealed_count, sealed_at) = (self.get_sealed_count(), self.get_time());
             }
-            let mut unmet_goal =
-                match self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal) {
-                    None => self.find_corrupt_log(servers)?,
-                    unmet_goal => unmet_goal,
-                };
-            let started_at = if unmet_goal.is_some() { healed_at } else { sealed_at };
-            unmet_goal = unmet_goal.or_else(|| self.find_unmet_erasure(servers));
-            unmet_goal = unmet_goal.or_else(|| self.find_unsealed_segment(servers, segment_count));
-            if unmet_goal.is_none() {
-                unmet_goal = self.find_unrestored_history(servers, sealed_size)?;
-            }
-            let Some(unmet_goal) = unmet_goal else { break servers };
-            if self.get_time()
-                > started_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT
-            {
-                return Err(self.build_stall(unmet_goal));
+            let now = self.get_time();
+            let unmet_goal = self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal);
+            if let Some(unmet_goal) = unmet_goal {
+                if now > healed_at + timeout {
+                    return Err(self.build_stall(unmet_goal));
+                }
+            } else if now >= next_scan_at {
+                self.disk_scan_count += 1;
+                let mut unmet_goal = self.find_corrupt_log(servers)?;
+                let deadline = if unmet_goal.is_some() { healed_at } else { sealed_at } + timeout;
+                unmet_goal = unmet_goal.or_else(|| self.find_unmet_erasure(servers));
+                unmet_goal =
+                    unmet_goal.or_else(|| self.find_unsealed_segment(servers, segment_count));
+                if unmet_goal.is_none() {
+                    unmet_goal = self.find_unrestored_history(servers, sealed_size)?;
+                }
+                let Some(unmet_goal) = unmet_goal else { break servers };
+                tracing::debug!(time = ?now, unmet_goal, "scan disks");
+                if now > deadline {
+                    return Err(self.build_stall(unmet_goal));
+                }
+                let backoff = (now - *first_scan_at.get_or_insert(now)) / SCAN_BACKOFF_DIVISOR;
+                next_scan_at = deadline.min(now + backoff);
             }
             let unprobed = unprobed_servers.iter();
             unprobed_servers =
@@ -128,6 +143,7 @@ impl Simulation {
             duration: self.get_time(),
             convergence_duration: self.get_time() - healed_at,
             action_count: self.action_count,
+            disk_scan_count: self.disk_scan_count,
             configuration_number: self.checker.get_control_state().get_configuration().number,
             follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),

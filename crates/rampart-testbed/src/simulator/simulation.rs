@@ -18,6 +18,10 @@ use rampart_types::{ServerIndex, ServerSet, VerifiedEvent};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
+/// The actions at one simulated time, for each pair of servers, above which a run counts as a livelock.
+/// Timeouts are in simulated time, so they cannot end such a run.
+const MAX_SIMULTANEOUS_ACTION_COUNT: u64 = 20_000;
+
 /// Work of one process that takes time.
 pub enum Task {
     Poll(MachineKind),
@@ -95,6 +99,9 @@ pub struct Simulation {
     /// The server that may hold the only copy of entries, so that no fault may change its disk.
     pub(super) intact_server: Option<ServerIndex>,
     pub(super) action_count: u64,
+    /// The time of the latest action, and the number of actions at that time.
+    simultaneous_actions: (Duration, u64),
+    pub(super) disk_scan_count: u64,
     pub(super) traffic: super::traffic::Traffic,
 }
 
@@ -127,6 +134,8 @@ impl Simulation {
             is_healed: false,
             intact_server: None,
             action_count: 0,
+            simultaneous_actions: (Duration::ZERO, 0),
+            disk_scan_count: 0,
             traffic: Default::default(),
             keys,
             scenario,
@@ -218,6 +227,12 @@ impl Simulation {
 
     fn perform_action(&mut self, action: Action) -> Result<(), Violation> {
         self.action_count += 1;
+        let (time, (previous_time, previous_count)) = (self.get_time(), self.simultaneous_actions);
+        let action_count = if time == previous_time { previous_count + 1 } else { 1 };
+        self.simultaneous_actions = (time, action_count);
+        if action_count > MAX_SIMULTANEOUS_ACTION_COUNT * (self.servers.len() as u64).pow(2) {
+            return Err(Violation::Livelock { time, action_count });
+        }
         match action {
             Action::Deliver { transmission, sent_at } => self.deliver(transmission, sent_at),
             Action::Run { server, incarnation, task } => {

@@ -4,7 +4,7 @@ use crate::support::*;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, Fault, FaultKind, LastingFault, NetworkModel, Phase, PlantedBug, ROUND_INTERVAL,
-    Scenario, Violation, measure_latency, run_scenario,
+    Scenario, Simulation, Violation, measure_latency, run_scenario,
 };
 use rampart_types::{Committee, ServerIndex};
 use rayon::prelude::*;
@@ -158,6 +158,42 @@ fn lost_quorum_is_detected_as_a_stall() {
     let scenario = Scenario { stopped_servers: build_set([0, 1]), ..create_scenario(4) };
     let violation = run_scenario(scenario).unwrap_err();
     assert!(matches!(violation, Violation::Stall { .. }), "{violation}");
+}
+
+#[test]
+fn endless_actions_at_one_simulated_time_are_detected_as_a_livelock() {
+    let mut scenario = create_scenario(4);
+    scenario.load.events_per_second = f64::INFINITY;
+    let violation = run_scenario(scenario).unwrap_err();
+    assert!(matches!(violation, Violation::Livelock { .. }), "{violation}");
+}
+
+/// With a `twin_limit_percent` of 0, the seals of this seed take about 25,000 round intervals.
+#[test]
+fn disk_scans_back_off_during_a_long_convergence() -> TestResult {
+    let summary = run_scenario(Scenario::draw(108, Committee::new(4)).with_small_segments())?;
+    assert!(summary.convergence_duration > ROUND_INTERVAL * 4000, "{summary:?}");
+    assert!(summary.disk_scan_count < 200, "{summary:?}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue seed-05")]
+fn sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window() {
+    let count_sealed_segments = |replay_window| {
+        let mut scenario = Scenario::draw(118, Committee::new(4)).with_pruning();
+        scenario.parameters.replay_window = replay_window;
+        scenario.faults.clear();
+        let mut simulation = Simulation::new(scenario).unwrap();
+        simulation.run_for(Duration::from_secs(15)).unwrap();
+        simulation.get_sealed_count()
+    };
+    let [sealed_count, control_count] = [100, 1000].map(count_sealed_segments);
+    assert!(sealed_count > 0 && control_count >= 20, "{sealed_count} and {control_count} seals");
+    assert!(
+        2 * sealed_count >= control_count,
+        "known issue seed-05: {sealed_count} seals, and {control_count} in the control"
+    );
 }
 
 #[test]

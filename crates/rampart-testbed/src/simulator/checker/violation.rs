@@ -39,6 +39,8 @@ pub enum Violation {
     IgnoredWriteFailure { server: ServerIndex },
     #[error("the {machine} machine of server {server} polls without work or a future deadline")]
     BusyLoop { server: ServerIndex, machine: String },
+    #[error("livelock at {time:?}: {action_count} actions have not advanced the simulated clock")]
+    Livelock { time: Duration, action_count: u64 },
     #[error("stall at {time:?}, waiting until {condition}{states}")]
     Stall { condition: String, time: Duration, states: String },
 }
