@@ -1,0 +1,14 @@
+# seed-05: a liar's load delays sealing if the replay window is very small
+
+Open, and shown only in the simulator, whose `--pruning` draws a `replay_window` of at most 100.
+`simulate --seeds 118 --pruning --servers 4` fails with a stall: 45 segments are sealed after 219 s. Commits continue.
+
+**Cause.** A liar with `batch-for-two,exceed-limits` adds about 300 entries a second, so the log advances by one window in a third of a second.
+A `seal` record expires one window after its server's served position, and the simulator retries it after 40 round intervals.
+Without the seed's faults, 15 s give 4 seals with a window of 100, and 39 with one of 1,000. Expiry is inferred from that control; single records were not traced.
+
+**Test.** `seeds::sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window` compares those two runs, and is expected to fail.
+
+**Why the seed did not finish.** The convergence check read all logs and shards in each of its 4,000 round intervals, while the liar extended them: over nine CPU minutes.
+The interval between scans now grows, and the seed fails in 32 s. Seed 108 of `--small-segments --servers 4` needs 25,000 round intervals for its seals, and now passes in 6 s.
+Both times are from a development build. The first guess, that `seal` records fill segments endlessly, was wrong.
