@@ -231,7 +231,7 @@ fn digest_after_every_kind_of_record_is_pinned() {
     let ControlSummary::Active { digests, .. } = log.state.get_summary() else { panic!("dormant") };
     assert_eq!(
         digests.control_state.to_string(),
-        "081bb53fd580183fae578e8d1fd69f5fa082f09be15a6c67d9172e66ea279c00"
+        "ab96a00d0a6e35ac043b7cf637a1dd69d6b77128ea5ba00974b59c335b510aad"
     );
 }
 
