@@ -89,10 +89,12 @@ impl LoadMeter {
             view.dag.count_acknowledgers(batch_round, *author) < committee.get_quorum()
         };
         let late_count = authors.unwrap_or_default().iter().filter(lacks_quorum).count();
-        // One of over `f` authors is honest, so an honest server that its quorum needs lags. Its cost
-        // for each round may exceed the interval, and its backlog would then grow without bound.
+        // If most honest batches are late, an honest server that their quorum needs lags. Its cost for
+        // each round may exceed the interval, and its backlog would then grow without bound. Faulty
+        // authors can make their own `f` batches late, so those do not count toward the majority.
         let batch_count = authors.unwrap_or_default().len();
-        self.is_backlogged = late_count > committee.get_max_faulty().max(batch_count / 2);
+        let max_faulty = committee.get_max_faulty();
+        self.is_backlogged = late_count > max_faulty.max((batch_count + max_faulty) / 2);
         let light_interval = view.timing.get_config().light_round_interval;
         if round > stored_round + max_lag
             || view.timing.get_active_round_duration() > light_interval * 9 / 8
