@@ -88,7 +88,7 @@ test("verification takes a saved reply, and names one without a receipt", async 
 test("the declaration files have exact types, and kind narrows an entry", TEST_OPTIONS, async () => {
   const consumer = `
     import type { Client, Entry, Genesis, Receipt } from "rampart-client";
-    type HasAny<T> = 0 extends 1 & T ? true : T extends (infer Item)[] ? HasAny<Item> : T extends object ? { [Name in keyof T]: HasAny<T[Name]> }[keyof T] : never;
+    type HasAny<T> = 0 extends 1 & T ? true : T extends (infer Item)[] ? HasAny<Item> : T extends object ? { [Name in keyof T]-?: HasAny<T[Name]> }[keyof T] : never;
     export const isExact: [HasAny<Receipt | Genesis | Awaited<ReturnType<Client["signEvent"]>>>] extends [never] ? true : false = true;
     export const readContent = (entry: Entry): string | null => (entry.kind === "day_end" ? entry.day_end.coin : entry.event.body);`;
   await writeFile(join(PACKAGE_DIRECTORY, "dist/consumer.ts"), consumer);
