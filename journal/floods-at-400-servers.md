@@ -123,3 +123,23 @@ Rounds now slow down for a lagging server that batches need, the buffer holds a 
 
 1. Do the three attacks pass now? Hosts differ between clusters, so `4d900e0e` repeats one flood on the same hosts.
 2. Does `verification_load_percent = 15` lower the CPU time at peak without raising the latency?
+
+## Fifth result
+
+Commit `cfe03440`, on hosts that all have IFMA. The median host lost 3% of its CPU time, and the worst 44 to 52%. One run each, of 25 to 28 s. Every run passed every check.
+
+| Run at peak | p50, s | p99 | p99.9 | Worst origin's p99 | Refused | Cores a server |
+|---|---|---|---|---|---|---|
+| No liars | 1.89 | 2.67 | 2.86 | 2.99 | 0.14% | 0.62 |
+| No liars, `verification_load_percent = 15` | 1.83 | 2.46 | 2.71 | 2.80 | 0 | 0.58 |
+| `equivocate-in-turn,no-acks,drop-retries` | 2.17 | 2.84 | 3.07 | 3.21 | 0 | 0.58 |
+| `flood-within-rules` | 2.61 | 3.72 | 4.18 | 4.59 | 0.01% | 0.75 |
+| The same with `4d900e0e` | 2.93 | 5.39 | 6.58 | 8.78 | 0.09% | 0.70 |
+| `flood,flood-forwards,bad-shares` | 6.27 | 14.3 | Infinite | 16.1 | 41% | 0.54 |
+
+- Two of the three attacks pass. **The hosts explain most of the difference from the fourth result:** the same flood and code refused 35% there and 0.09% here.
+  The later changes together lowered that flood's p99.9 from 6.6 to 4.2 s. Nothing here shows that they suffice beside a very slow host.
+- The third attack slows the rounds to 1.9 a second while the servers take only 0.54 core, so CPU time is not its cause. It passes on 31 processes. Its three behaviours have not run separately at this size.
+- Less verification saved 0.04 core and cost no latency, against a prediction of 0.1 to 0.2 s. That run was the fifth on its hosts and the other the first, and neither had liars, so the default stays.
+- After this run, the rule for longer rounds stopped counting the `f` batches that liars can delay themselves. On a saturated machine, `partial-batches.toml` had refused events in 6 of 20 runs with the first rule,
+  in 1 of 20 with the second, and in 2 of 28 without either. The second rule has not run at 400 servers.

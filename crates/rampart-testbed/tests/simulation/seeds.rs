@@ -178,7 +178,7 @@ fn disk_scans_back_off_during_a_long_convergence() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue seed-05")]
+#[should_panic(expected = "known issue seed-07")]
 fn sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window() {
     let count_sealed_segments = |replay_window| {
         let mut scenario = Scenario::draw(118, Committee::new(4)).with_pruning();
@@ -192,7 +192,7 @@ fn sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window() {
     assert!(sealed_count > 0 && control_count >= 20, "{sealed_count} and {control_count} seals");
     assert!(
         2 * sealed_count >= control_count,
-        "known issue seed-05: {sealed_count} seals, and {control_count} in the control"
+        "known issue seed-07: {sealed_count} seals, and {control_count} in the control"
     );
 }
 

@@ -1,4 +1,4 @@
-# seed-05: a liar's load delays sealing if the replay window is very small
+# seed-07: a liar's load delays sealing if the replay window is very small
 
 Open, and shown only in the simulator, whose `--pruning` draws a `replay_window` of at most 100.
 `simulate --seeds 118 --pruning --servers 4` fails with a stall: 45 segments are sealed after 219 s. Commits continue.
