@@ -580,6 +580,11 @@ fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Dura
 #[test]
 #[should_panic(expected = "known issue repair-03")]
 fn scattered_groups_without_a_header_are_assembled() {
+    let duration = time_assembly_of_scattered_groups(4, 1, true, true);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "control with headers: {duration:?}");
+    // The upper bound: lost headers must not block a repair if every honest server has each group.
+    let duration = time_assembly_of_scattered_groups(4, 3, true, false);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "regression with 3 copies: {duration:?}");
     let duration = time_assembly_of_scattered_groups(4, 1, true, false);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue repair-03: {duration:?}");
 }
