@@ -61,6 +61,25 @@ fn start_packet_reflector(delay: Duration) {
     });
 }
 
+/// Starts four servers. Each dials a peer through the reflector if `is_delayed` holds for their indexes.
+fn start_delayed_cluster(is_delayed: fn(usize, usize) -> bool) -> TestCluster {
+    let mut cluster = TestCluster::start(4, 1);
+    (0..4).for_each(|index| cluster.kill(index));
+    for index in 0..4 {
+        let home = Home::new(cluster.get_home(index));
+        let mut config = home.read_config().unwrap();
+        config.peer_listen_address.set_ip([127, 1, 0, 1].into());
+        for (peer_index, peer) in config.peers.iter_mut().enumerate() {
+            let port = peer.as_str().parse::<SocketAddr>().unwrap().port();
+            let host = 1 + u8::from(is_delayed(index, peer_index));
+            *peer = SocketAddr::from(([127, 1, 0, host], port)).into();
+        }
+        home.write_config(&config).unwrap();
+        cluster.restart(index);
+    }
+    cluster
+}
+
 fn read_status(directory: &Path, url: &str) -> serde_json::Value {
     let result = run_rampart(directory, &format!("status --server {url} --json"));
     serde_json::from_str(&result.stdout).unwrap()
@@ -70,19 +89,7 @@ fn read_status(directory: &Path, url: &str) -> serde_json::Value {
 fn servers_restart_and_commit_with_a_one_way_delay_of_1600_ms() {
     run_in_namespace(|| {
         start_packet_reflector(Duration::from_millis(1600));
-        let mut cluster = TestCluster::start(4, 1);
-        (0..4).for_each(|index| cluster.kill(index));
-        for index in 0..4 {
-            let home = Home::new(cluster.get_home(index));
-            let mut config = home.read_config().unwrap();
-            config.peer_listen_address.set_ip([127, 1, 0, 1].into());
-            for peer in &mut config.peers {
-                let port = peer.as_str().parse::<SocketAddr>().unwrap().port();
-                *peer = SocketAddr::from(([127, 1, 0, 2], port)).into();
-            }
-            home.write_config(&config).unwrap();
-            cluster.restart(index);
-        }
+        let cluster = start_delayed_cluster(|_, _| true);
         let (directory, url) = (cluster.get_directory(), cluster.get_url(0));
         run_rampart(directory, "keygen --output key.json --test-account 0").expect_success();
         wait_until("an event is saved", || {
@@ -97,20 +104,8 @@ fn servers_restart_and_commit_with_a_one_way_delay_of_1600_ms() {
 fn the_status_names_a_distant_server_once_the_quorum_needs_it() {
     run_in_namespace(|| {
         start_packet_reflector(Duration::from_millis(600));
-        let mut cluster = TestCluster::start(4, 1);
-        (0..4).for_each(|index| cluster.kill(index));
-        for index in 0..4 {
-            let home = Home::new(cluster.get_home(index));
-            let mut config = home.read_config().unwrap();
-            config.peer_listen_address.set_ip([127, 1, 0, 1].into());
-            for (peer_index, peer) in config.peers.iter_mut().enumerate() {
-                let port = peer.as_str().parse::<SocketAddr>().unwrap().port();
-                let is_delayed = (index == 3) != (peer_index == 3);
-                *peer = SocketAddr::from(([127, 1, 0, 1 + u8::from(is_delayed)], port)).into();
-            }
-            home.write_config(&config).unwrap();
-            cluster.restart(index);
-        }
+        let mut cluster =
+            start_delayed_cluster(|index, peer_index| (index == 3) != (peer_index == 3));
         let (probe, url) = (Probe::new(&cluster, 0), cluster.get_url(0));
         let read_servers = |directory: &Path| {
             let arguments = format!("status --server {url} --peers --json");
