@@ -143,3 +143,10 @@ Commit `cfe03440`, on hosts that all have IFMA. The median host lost 3% of its C
 - Less verification saved 0.04 core and cost no latency, against a prediction of 0.1 to 0.2 s. That run was the fifth on its hosts and the other the first, and neither had liars, so the default stays.
 - After this run, the rule for longer rounds stopped counting the `f` batches that liars can delay themselves. On a saturated machine, `partial-batches.toml` had refused events in 6 of 20 runs with the first rule,
   in 1 of 20 with the second, and in 2 of 28 without either. The second rule has not run at 400 servers.
+
+## Sixth question
+
+Two questions remain that one machine has not answered, because `flood,flood-forwards,bad-shares` passes on 31 processes and 1,000 servers do not fit on it.
+
+1. Which of those three behaviours slows the rounds at 400 servers, and in which stage? Does `batch-for-quorum` with floods still miss on other hosts?
+2. Are T1 and T5 worse than in release 0.3.0, or were its hosts faster? Both builds run on the same 200 hosts, with profiles.
