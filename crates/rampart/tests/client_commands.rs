@@ -210,9 +210,12 @@ fn status_watch_returns_once_a_wiped_server_is_current() {
     let mut cluster = start_cluster(4);
     run_in(&cluster, "submit @0 --key aged.key --kind vote").expect_success();
     cluster.wipe(2);
+    let arguments = expand_servers(&cluster, "status @2 --watch --json");
+    let mut watch = RunningCommand::start(cluster.get_directory(), &arguments);
+    // The command's first connection must precede the server's start.
+    std::thread::sleep(std::time::Duration::from_millis(500));
     cluster.restart(2);
-    support::wait_until("server 2 answers", || run_in(&cluster, "status @2").exit_code == Some(0));
-    let status = run_in(&cluster, "status @2 --watch --json").expect_json(0);
+    let status = watch.wait_for_result().expect_json(0);
     assert_eq!(status["state"], "current");
     assert_eq!((&status["server_index"], &status["committed_position"]), (&json!(2), &json!(1)));
     assert!(run_in(&cluster, "status @2").expect_success().contains("position        1\n"));

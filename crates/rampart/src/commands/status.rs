@@ -4,11 +4,13 @@ use super::connection::retry_first_requests;
 use crate::output::{Output, create_progress_bar};
 use anyhow::{Result, bail};
 use clap::Args;
-use rampart_client::ServerClient;
+use rampart_client::{ErrorCause, ServerClient};
 use rampart_types::api::{Cause, Labelled, ServerDiagnostics, ServerState, Status};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How long `--watch` retries failed connections. A starting server does not listen at once.
+const WATCH_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The arguments of `rampart status`.
 #[derive(Args)]
@@ -44,10 +46,23 @@ pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<(
     output.print_result(&status, describe_status(&status))
 }
 
+/// Returns the status of `server`, which may refuse connections for [`WATCH_CONNECT_TIMEOUT`].
+async fn wait_for_status(server: &ServerClient) -> Result<Labelled<Status>> {
+    let deadline = Instant::now() + WATCH_CONNECT_TIMEOUT;
+    loop {
+        let result = server.get_status().await;
+        let cause = result.as_ref().err().and_then(|error| error.get_cause());
+        if !matches!(cause, Some(ErrorCause::Connect(_))) || Instant::now() >= deadline {
+            return Ok(result?);
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}
+
 async fn watch_catch_up(server: &ServerClient) -> Result<Labelled<Status>> {
     let progress_bar = create_progress_bar("Catching up", 0);
     loop {
-        let status = server.get_status().await?;
+        let status = wait_for_status(server).await?;
         let Labelled { label, body } = &status;
         if label.state == ServerState::Current {
             return Ok(status);
