@@ -18,7 +18,7 @@ pub enum HaltReason {
     #[error(
         "the log has forked: the valid certificate of commit {commit_index} \
          contradicts another one at or before position {position}; more than f servers \
-         have lost disks or are Byzantine, see docs/resume.md"
+         have lost disks or are Byzantine, see docs/guides/recover.md"
     )]
     Fork { commit_index: CommitIndex, position: Position, proof: Option<Box<ForkProof>> },
     #[error("the certified proof of day {0} differs from the hash chain of that day's seed")]

@@ -36,7 +36,7 @@ impl KnownCertificate {
     fn get_remedy(&self) -> &'static str {
         match self.source {
             CertificateSource::Head(_) => {
-                "create the plan on that server, or see \"After a fork\" in docs/resume.md"
+                "create the plan on that server, or see \"Resolve a fork\" in docs/guides/recover.md"
             }
             CertificateSource::Detached(_) => {
                 "they follow a damaged block, so restore that block from a backup or a peer"

@@ -100,7 +100,7 @@ pub(super) fn compare_with_plan(
     let (Position(computed_size), Position(planned_size)) = (computed.log_size, planned.log_size);
     let advice = match computed_size.cmp(&planned_size) {
         Ordering::Equal if computed == planned => return Ok(()),
-        Ordering::Equal => "the entries differ; see \"After a fork\" in docs/resume.md",
+        Ordering::Equal => "the entries differ; see \"Resolve a fork\" in docs/guides/recover.md",
         Ordering::Less => {
             "run this server until it has downloaded the log, and sign; skip to `finish` only once \
              f + 1 servers with intact disks have signed"

@@ -237,7 +237,10 @@ impl Diagnosis<'_> {
                 ),
             ),
         };
-        self.add_cause(code, format!("{message}; see `rampart resume --help` and docs/resume.md"));
+        self.add_cause(
+            code,
+            format!("{message}; see `rampart resume --help` and docs/guides/recover.md"),
+        );
     }
 
     fn check_evidence(&mut self) {

@@ -114,7 +114,7 @@ impl RollbackDetector {
         ensure!(
             detector.doubt != Some(Doubt::RolledBack),
             "{} is not intact: {}; put that one back, or start the server to let it recover; if \
-             more than f servers have lost data, see docs/resume.md",
+             more than f servers have lost data, see docs/guides/recover.md",
             path.display(),
             Doubt::RolledBack
         );

@@ -174,7 +174,7 @@ impl Operators {
         Ok(planned)
     }
 
-    /// Follows "Servers in different epochs" and the procedure of `docs/resume.md`, without the liars.
+    /// Follows "Servers in different epochs" of `docs/resume.md` and the steps of a resume, without the liars.
     fn resume_with_honest_operators(&mut self) -> TestResult {
         let honest = self.simulation.get_scenario().get_honest_set();
         let indexes = honest.iter().map(|it| self.simulation.get_checker().get_served_index(it));

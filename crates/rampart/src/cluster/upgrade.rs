@@ -84,7 +84,7 @@ fn check_intact_count(federation: &Federation, intact_count: usize) -> Result<()
     ensure!(
         intact_count >= required_count,
         "only {intact_count} of {} homes have an intact data directory, but the upgrade needs \
-         {required_count}; put back the others, or follow docs/resume.md",
+         {required_count}; put back the others, or follow docs/guides/upgrade.md",
         federation.committee.get_size()
     );
     Ok(())

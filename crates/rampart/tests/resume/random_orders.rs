@@ -132,7 +132,7 @@ impl Scenario {
         }
     }
 
-    /// Follows "Servers in different epochs" and the procedure of `docs/resume.md`.
+    /// Follows "Servers in different epochs" of `docs/resume.md` and the steps of a resume.
     fn resume_with_all_operators(&mut self, attempt: usize) {
         let federation = &mut self.federation;
         let heads = ALL_SERVERS.map(|index| federation.read_head(index).map(|it| it.commit_index));
