@@ -126,8 +126,9 @@ pub(super) async fn process_submissions(
         let (admission, now) = (api.handle.get_admission(), tokio::time::Instant::now());
         // A server whose threads were not scheduled for some rounds cannot propose until it has
         // processed them. It holds new events meanwhile, and admits those whose `wait_ms` ends.
-        // An excluded server is `current` too, but its exclusion outlasts every wait.
+        // An excluded server and one that has left are `current` too, but no wait lets them propose.
         let is_holding = admission == Admission::Unavailable
+            && !api.handle.get_role().has_left()
             && api.handle.find_own_exclusion().is_none()
             && api.handle.get_label().state == ServerState::Current
             && now < started_at + AVAILABILITY_TIMEOUT;

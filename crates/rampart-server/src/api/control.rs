@@ -7,7 +7,7 @@ use rampart_core::Timestamp;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::control::{ControlState, RecordSubmitter};
 use rampart_core::link::TokenBucket;
-use rampart_types::api::{ErrorCode, Label, Role, ServerState};
+use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::crypto::{ServerSigner, verify_events};
 use rampart_types::{
     AccountKey, Announcement, Event, EventKind, MAX_EVENT_BYTES, MAX_PROTOCOL_VERSION, Nonce,
@@ -75,7 +75,7 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
     loop {
         tokio::time::sleep(RECORD_POLL_INTERVAL).await;
         // No DAG takes them any more, so their clients must turn to a member (M9).
-        if matches!(handle.get_role(), Role::Leaving | Role::Removed) {
+        if handle.get_role().has_left() {
             api.pending.lock().abandon_events();
         }
         let label = handle.get_label();

@@ -93,9 +93,7 @@ fn delete_retired_keys(handle: &ServerHandle, keyring: &HomeKeyring) -> Result<b
             .iter()
             .flat_map(|it| &it.change.members),
     );
-    if matches!(handle.get_role(), Role::Leaving | Role::Removed)
-        && past_members.any(|it| it.certificate_key == key)
-    {
+    if handle.get_role().has_left() && past_members.any(|it| it.certificate_key == key) {
         keyring.delete_certificate_key()?;
         tracing::info!("this server is no member any more, and has deleted its certificate key");
     }

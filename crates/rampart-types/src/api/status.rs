@@ -89,6 +89,11 @@ pub enum Role {
 impl Role {
     pub const ALL: [Self; 4] = [Self::Member, Self::Mirror, Self::Leaving, Self::Removed];
 
+    /// Returns whether a change has removed the server from the members.
+    pub fn has_left(self) -> bool {
+        matches!(self, Self::Leaving | Self::Removed)
+    }
+
     /// Returns the name that JSON and metrics use.
     pub fn as_str(self) -> &'static str {
         ["member", "mirror", "leaving", "removed"][self as usize]

@@ -11,7 +11,10 @@ mod retired_keys;
 mod support;
 
 use federation::{Load, TestFederation};
+use rampart_client::ServerClient;
+use rampart_types::{EventKind, crypto::AccountSigner};
 use std::fs;
+use std::time::{Duration, Instant};
 use support::mirror::{TestMirror, save_event};
 use support::wait_until;
 
@@ -197,6 +200,25 @@ fn cluster_add_and_remove_change_the_members_of_a_development_cluster() {
     });
     run("down").expect_success();
     result.unwrap();
+}
+
+#[test]
+fn a_server_that_has_left_refuses_a_submission_without_holding_it() {
+    let federation = TestFederation::start_with(5, 5, |spec| {
+        spec.parameters.min_member_count = Some(4);
+        spec.set_config("freshness_bound_ms", 60_000);
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (client, signer) = (federation.create_client(), AccountSigner::for_test_account(0));
+    let event = runtime.block_on(client.sign_event(&signer, EventKind::Vote, b"x")).unwrap();
+    federation.pass_proposal(&[0, 1, 2, 3], "--remove server-4");
+    federation.wait_for_status(4, "role", "removed");
+    federation.wait_for_status(4, "state", "current");
+    let (server, started_at) = (ServerClient::new(&federation.urls[4]).unwrap(), Instant::now());
+    let error = runtime.block_on(server.submit(&event, Duration::from_secs(10))).unwrap_err();
+    assert!(error.to_string().contains("unavailable"), "{error}");
+    // A held submission is refused after 3 s.
+    assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
 }
 
 #[test]
