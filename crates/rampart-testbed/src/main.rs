@@ -2,6 +2,7 @@
 
 use clap::{Parser, Subcommand};
 use rampart::output::{Output, parse_arguments, print_diagnostic};
+use rampart::proposal::{ProposalCommand, run_proposal_command};
 use rampart_server::{Extensions, Home, run_server};
 use rampart_testbed::cluster::{bench, hosts, scenario};
 use rampart_testbed::{byzantine, opaque, simulator};
@@ -44,6 +45,9 @@ enum Command {
         #[arg(long)]
         opaque: bool,
     },
+    /// Acts as `rampart proposal` does.
+    #[command(hide = true, subcommand)]
+    Proposal(ProposalCommand),
 }
 
 fn main() -> ExitCode {
@@ -67,5 +71,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Liar(arguments) => byzantine::run_liar(arguments),
         Command::Run { home, opaque: true } => opaque::run_opaque_server(&Home::new(home)),
         Command::Run { home, opaque: false } => run_server(&Home::new(home), Extensions::default()),
+        Command::Proposal(command) => tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(run_proposal_command(command, Output { is_json: false })),
     }
 }

@@ -138,6 +138,39 @@ fn histories_of_two_hosts_merge_and_a_crash_must_be_declared() {
 }
 
 #[test]
+fn joiners_replace_a_running_and_a_stopped_founder_under_load() {
+    let hosts = TestHosts::start_with_joiners(2, 100, "1,3");
+    hosts.run_command("hosts stop --dir host-1 --servers 3 --signal kill");
+    let run_loads = |options: &str| {
+        let loads = start_loads(&hosts, &format!("--rate 300 --exclude 3 {options}"));
+        loads.into_iter().for_each(|load| _ = assert_success(load.wait_with_output().unwrap()));
+    };
+    run_loads("--seconds 1 --event-timeout-ms 3000 --retry-timeout-ms 500");
+    hosts.assert_failure("hosts report load-0 load-1 --exclude 3", "server 4");
+    hosts.assert_failure("hosts change-members --dir host-0 --proposer 1", "--proposer is 1");
+
+    (0..2)
+        .for_each(|index| std::fs::remove_file(hosts.get_path(&format!("load-{index}"))).unwrap());
+    std::thread::scope(|scope| {
+        for index in 0..2 {
+            let hosts = &hosts;
+            scope.spawn(move || {
+                wait_for_receipts(hosts);
+                hosts.run_command(&format!(
+                    "hosts change-members --dir host-{index} --wait-seconds 60"
+                ));
+            });
+        }
+        run_loads("--seconds 15 --observation-timeout-ms 5000");
+    });
+    let report = hosts.get_report("hosts report load-0 load-1 --exclude 3");
+    assert_all_saved(&report);
+    assert_eq!(report["switches"][0]["configuration_number"], 1, "{report}");
+    assert!(report["last_join_time_ms"].as_i64() >= report["switches"][0]["time_ms"].as_i64());
+    assert_eq!(report["absent_servers"], serde_json::json!([1, 4, 5]));
+}
+
+#[test]
 fn receipts_of_killed_recorders_hold_after_a_restart_but_not_after_data_loss() {
     let hosts = TestHosts::start(2, 100);
     let loads = start_loads(&hosts, "--rate 300 --seconds 120");

@@ -10,4 +10,5 @@ mod saved_output;
 pub mod signal;
 
 pub use ceremony::read_accounts;
+pub use commands::proposal;
 pub use rampart_server::files;

@@ -35,12 +35,14 @@ pub struct MemberKeys {
 impl MemberKeys {
     /// Generates keys for `member_id`, or else for a new member.
     pub fn generate(member_id: Option<MemberId>) -> Result<Self> {
-        let secrets =
-            OperatorSecrets::generate(&mut rand_chacha::ChaCha20Rng::from_seed(generate_seed()?));
-        Ok(Self {
-            member_id: member_id.unwrap_or(MemberId(secrets.derive_identity_key().0)),
-            secrets,
-        })
+        let keys = Self::derive(generate_seed()?);
+        Ok(Self { member_id: member_id.unwrap_or(keys.member_id), ..keys })
+    }
+
+    /// Derives the keys of a new member from the secret `seed`.
+    pub fn derive(seed: [u8; 32]) -> Self {
+        let secrets = OperatorSecrets::generate(&mut rand_chacha::ChaCha20Rng::from_seed(seed));
+        Self { member_id: MemberId(secrets.derive_identity_key().0), secrets }
     }
 }
 

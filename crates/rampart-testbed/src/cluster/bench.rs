@@ -87,6 +87,7 @@ pub fn run_bench(mut arguments: BenchArguments) -> Result<()> {
         start_unix_ms: None,
         options: arguments.clients,
         detail: DETAIL,
+        replacements: Vec::new(),
         history_path: arguments.history,
     };
     let history = runtime.block_on(async {

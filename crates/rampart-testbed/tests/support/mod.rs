@@ -17,16 +17,27 @@ pub struct TestHosts {
     directory: tempfile::TempDir,
     ports: PortRange,
     host_count: usize,
+    joiners_for: &'static str,
 }
 
 impl TestHosts {
     /// Prepares and starts the hosts. Host `i` has the directory `host-i`.
     pub fn start(host_count: usize, account_count: u64) -> Self {
+        Self::start_with_joiners(host_count, account_count, "")
+    }
+
+    /// Also starts a joiner for each server in the list `joiners_for`.
+    pub fn start_with_joiners(
+        host_count: usize,
+        account_count: u64,
+        joiners_for: &'static str,
+    ) -> Self {
         cores::reserve_cores();
         let hosts = Self {
             directory: tempfile::tempdir().unwrap(),
-            ports: find_free_ports(8).unwrap(),
+            ports: find_free_ports(16).unwrap(),
             host_count,
+            joiners_for,
         };
         std::fs::write(hosts.get_path("hosts.txt"), "127.0.0.1\n".repeat(host_count)).unwrap();
         hosts.prepare_hosts(account_count);
@@ -36,15 +47,18 @@ impl TestHosts {
 
     /// Creates the same federation each time, with empty logs.
     pub fn prepare_hosts(&self, account_count: u64) {
+        // A change aborts after two days.
+        let day_ms = if self.joiners_for.is_empty() { 500 } else { 10_000 };
         for index in 0..self.host_count {
             self.run_command(&format!(
                 "hosts prepare --dir host-{index} --hosts hosts.txt --host-index {index} --seed test \
                  --servers-per-host {} --base-port {} --listen-address 127.0.0.1 --replace \
-                 --accounts {account_count} --parameter day_min_duration_ms=500 \
+                 --accounts {account_count} --parameter day_min_duration_ms={day_ms} \
                  --parameter day_iterations=10000 --config round_interval_ms=20 \
-                 --config idle_round_interval_ms=50",
+                 --config idle_round_interval_ms=50 --joiners-for={}",
                 4 / self.host_count,
-                self.ports.base_port
+                self.ports.base_port,
+ self.joiners_for
             ));
         }
     }

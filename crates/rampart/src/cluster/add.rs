@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rampart_server::{Config, Home, MemberKeys};
 use rampart_types::{ServerIndex, api::Role};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 
 /// A mirror stays `current` while a majority of these runs. Each one costs it a poll for each commit.
 const MAX_MIRROR_UPSTREAM_COUNT: usize = 5;
@@ -38,31 +39,44 @@ pub fn create_added_home(
     let mut members = members.to_vec();
     members.truncate(MAX_MIRROR_UPSTREAM_COUNT);
     let index = ServerIndex(cluster.servers.len().try_into()?);
-    let ([peer_listen_address, api_listen_address], ports) = select_addresses(cluster, index)?;
-    let (template, urls): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+    let (addresses, ports) = select_addresses(cluster, index)?;
+    let (templates, urls): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+    let directory = cluster.genesis.with_file_name(format!("server-{index}"));
+    let upstreams = if has_keys { Vec::new() } else { urls };
+    let home = create_home_from_template(&templates[0], &directory, addresses, upstreams)?;
+    if has_keys {
+        home.write_member_keys(&MemberKeys::generate(None)?)?;
+    }
+    let api_url = format!("http://{}", addresses[1]);
+    cluster.servers.push(ServerRecord { index, home: directory, api_url, pid: None });
+    Ok(ports)
+}
+
+/// Creates a home without keys and peers in `directory`, with the settings and the shared files of `template`.
+pub fn create_home_from_template(
+    template: &Home,
+    directory: &Path,
+    [peer_listen_address, api_listen_address]: [SocketAddr; 2],
+    upstreams: Vec<String>,
+) -> Result<Home> {
     let config = Config {
         peer_listen_address,
         api_listen_address,
         public_address: None,
         api_socket_path: None,
         peers: Vec::new(),
-        upstreams: if has_keys { Vec::new() } else { urls },
-        ..template[0].read_config()?
+        upstreams,
+        ..template.read_config()?
     };
-    let home = Home::create(cluster.genesis.with_file_name(format!("server-{index}")), &config)?;
-    link_file(&template[0].get_genesis_path(), &home.get_genesis_path())?;
-    if template[0].get_accounts_path().exists() {
-        link_file(&template[0].get_accounts_path(), &home.get_accounts_path())?;
+    let home = Home::create(directory, &config)?;
+    link_file(&template.get_genesis_path(), &home.get_genesis_path())?;
+    if template.get_accounts_path().exists() {
+        link_file(&template.get_accounts_path(), &home.get_accounts_path())?;
     }
-    if template[0].get_chain_path().exists() {
-        link_file(&template[0].get_chain_path(), &home.get_chain_path())?;
+    if template.get_chain_path().exists() {
+        link_file(&template.get_chain_path(), &home.get_chain_path())?;
     }
-    if has_keys {
-        home.write_member_keys(&MemberKeys::generate(None)?)?;
-    }
-    let (home, api_url) = (home.get_directory().into(), format!("http://{api_listen_address}"));
-    cluster.servers.push(ServerRecord { index, home, api_url, pid: None });
-    Ok(ports)
+    Ok(home)
 }
 
 /// Returns the peer and API addresses that continue the cluster's ports, or else free ones.

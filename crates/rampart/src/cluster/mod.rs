@@ -12,7 +12,7 @@ mod spec;
 mod supervisor;
 mod upgrade;
 
-pub use add::{create_added_home, list_running_members};
+pub use add::{create_added_home, create_home_from_template, list_running_members};
 pub use copies::check_copied_homes;
 pub use create::*;
 pub use manifest::*;

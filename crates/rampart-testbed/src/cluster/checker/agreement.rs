@@ -77,8 +77,9 @@ pub(super) fn check_comparisons(history: &MergedHistory) -> Vec<Violation> {
 }
 
 fn is_known_crash(history: &MergedHistory, server: ServerIndex, entry: &ServerHistory) -> bool {
-    history.options.crashed_servers.contains(server)
-        && (entry.announcements.is_empty() || entry.is_unreachable_at_end())
+    entry.has_left()
+        || history.options.crashed_servers.contains(server)
+            && (entry.announcements.is_empty() || entry.is_unreachable_at_end())
 }
 
 /// P1: in the end every honest server that has not crashed serves every receipted position.

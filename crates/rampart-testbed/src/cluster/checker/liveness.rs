@@ -72,7 +72,9 @@ fn build_promise_filter(history: &MergedHistory) -> impl Fn(ServerIndex, Range<T
 /// Returns the intervals in which more than `f` servers were excluded or not live.
 fn find_outages(history: &MergedHistory) -> Vec<Range<TimeMs>> {
     let mut changes = BTreeMap::<TimeMs, isize>::new();
-    changes.insert(TimeMs::MIN, history.options.excluded_servers.0.len() as isize);
+    // One server of each replacement is no member, and is excluded or not live.
+    let excluded_count = history.options.excluded_servers.0.len() as isize;
+    changes.insert(TimeMs::MIN, excluded_count - history.header.joiner_count as isize);
     for absence in history.servers.values().flat_map(|entry| &entry.absences) {
         *changes.entry(absence.start).or_default() += 1;
         *changes.entry(absence.end).or_default() -= 1;
@@ -86,6 +88,13 @@ fn find_outages(history: &MergedHistory) -> Vec<Range<TimeMs>> {
         }
     }
     outages
+}
+
+/// P4: every joiner becomes a `current` member.
+pub(super) fn check_joiners(history: &MergedHistory) -> Vec<Violation> {
+    let missing = history.iter_joiners().filter(|(_, entry)| entry.find_join_time().is_none());
+    let describe = |server| format!("server {server} has not become a current member");
+    missing.map(|(server, _)| Promise::P4.to_violation(describe(server))).collect()
 }
 
 /// P6: while the events of other origins are saved, a live origin gets its own saved unaided.

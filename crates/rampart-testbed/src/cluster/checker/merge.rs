@@ -5,8 +5,9 @@ use crate::cluster::history::{
     Comparison, DayTrace, EventCounts, Fault, GeneratorSummary, Header, History, LabelSample,
     MetricsSample, ReadSummary, Record, RootObservation, SavedGroup, TimeMs,
 };
+use crate::server_list::ServerList;
 use anyhow::{Context, ensure};
-use rampart_types::{Committee, Position, ServerIndex};
+use rampart_types::{Committee, ConfigurationNumber, Position, ServerIndex};
 use rayon::prelude::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,7 @@ pub struct ServerHistory {
 pub struct MergedHistory {
     pub header: Header,
     pub options: CheckOptions,
+    /// The members at any time, of which the joiners or the servers that they replace are no part.
     pub committee: Committee,
     /// The servers that are not excluded.
     pub servers: BTreeMap<ServerIndex, ServerHistory>,
@@ -43,6 +45,8 @@ pub struct MergedHistory {
     pub comparisons: Vec<Comparison>,
     pub generators: Vec<GeneratorSummary>,
     pub reads: Vec<ReadSummary>,
+    /// The final position before each configuration that started during the run.
+    pub switches: BTreeMap<ConfigurationNumber, Position>,
     /// The number of histories whose recorder was killed.
     pub interrupted_history_count: usize,
     /// When each position was first known to be saved, from a receipt or an honest server.
@@ -66,6 +70,16 @@ impl ServerHistory {
         })
     }
 
+    /// Returns whether the server has been replaced as planned.
+    pub fn has_left(&self) -> bool {
+        self.faults.iter().any(|(_, fault)| *fault == Fault::Left)
+    }
+
+    /// Returns when the server was first live, unless it was so from the start or never.
+    pub fn find_join_time(&self) -> Option<TimeMs> {
+        self.absences.first().map(|absence| absence.end).filter(|end_ms| *end_ms < TimeMs::MAX)
+    }
+
     /// Returns when the server served `position` or stopped being live, whichever came first.
     fn find_delivery_time(&self, position: Position, saved_time_ms: TimeMs) -> Option<TimeMs> {
         let absence = self.absences.iter().find(|absence| absence.end > saved_time_ms);
@@ -84,16 +98,20 @@ impl MergedHistory {
             histories.iter().all(|history| get_run(history) == header),
             "the histories differ in federation, seed, start time or duration"
         );
-        let committee = Committee::new(header.server_count).context("invalid server count")?;
+        let committee = header
+            .server_count
+            .checked_sub(header.joiner_count)
+            .and_then(Committee::new)
+            .context("invalid server count")?;
         for list in [&options.excluded_servers, &options.crashed_servers, &options.changed_disks] {
             list.validate(header.server_count)?;
         }
         let included =
-            committee.iter().filter(|server| !options.excluded_servers.contains(*server));
+            ServerList::list_all(header.server_count).subtract(&options.excluded_servers);
         let mut merged = Self {
             header,
             committee,
-            servers: included.map(|server| (server, ServerHistory::default())).collect(),
+            servers: included.iter().map(|server| (server, ServerHistory::default())).collect(),
             options,
             counts: Vec::new(),
             groups: Vec::new(),
@@ -103,6 +121,7 @@ impl MergedHistory {
             comparisons: Vec::new(),
             generators: Vec::new(),
             reads: Vec::new(),
+            switches: BTreeMap::new(),
             interrupted_history_count: 0,
             saved: Timeline::default(),
             delivery_times: BTreeMap::new(),
@@ -121,6 +140,11 @@ impl MergedHistory {
     /// Returns the length of the period in which memory must level off.
     pub fn get_memory_period_ms(&self) -> u64 {
         self.options.memory_period_ms.unwrap_or(self.header.duration_ms)
+    }
+
+    /// Iterates over the joiners that are not excluded.
+    pub fn iter_joiners(&self) -> impl Iterator<Item = (&ServerIndex, &ServerHistory)> {
+        self.servers.range(ServerIndex(self.committee.get_size() as u16)..)
     }
 
     /// Iterates over the groups whose origin is not excluded.
@@ -154,6 +178,9 @@ impl MergedHistory {
             Record::Days(trace) => self.day_traces.push(trace),
             Record::Comparison(comparison) => self.comparisons.push(comparison),
             Record::Reads(summary) => self.reads.push(summary),
+            Record::Switch { number, final_position } => {
+                _ = self.switches.insert(number, final_position)
+            }
             Record::End(summary) => self.generators.push(summary),
             Record::Served { server, time_ms, position } => {
                 self.update_server(server, |entry| entry.announcements.push((time_ms, position)));

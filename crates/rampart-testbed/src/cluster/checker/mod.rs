@@ -101,6 +101,7 @@ pub fn find_violations(history: &MergedHistory) -> Vec<Violation> {
         agreement::check_regressions,
         liveness::check_latency,
         liveness::check_refusals,
+        liveness::check_joiners,
         liveness::check_origins,
         liveness::check_memory,
     ];

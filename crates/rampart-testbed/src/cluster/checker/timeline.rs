@@ -26,6 +26,14 @@ impl Timeline {
         self.points.get(index).map(|point| point.0)
     }
 
+    /// Returns the longest time in `interval` without a new position.
+    pub fn find_longest_pause(&self, interval: Range<TimeMs>) -> TimeMs {
+        let times = self.points.iter().map(|point| point.0).filter(|it| interval.contains(it));
+        let times: Vec<_> =
+            [interval.start].into_iter().chain(times).chain([interval.end]).collect();
+        times.array_windows().map(|[earlier, later]| later - earlier).fold(0, TimeMs::max)
+    }
+
     /// Returns the highest position reached at `time_ms`.
     pub fn find_position(&self, time_ms: TimeMs) -> Position {
         let index = self.points.partition_point(|point| point.0 <= time_ms);
@@ -56,7 +64,7 @@ pub(super) fn find_absences(
     let (mut absences, mut absent_since, mut has_fault) = (Vec::new(), None, false);
     for (time_ms, change) in changes {
         match change {
-            Change::Fault(Fault::Started) | Change::Unreachable => {
+            Change::Fault(Fault::Started | Fault::Left) | Change::Unreachable => {
                 has_fault |= matches!(change, Change::Fault(_));
                 absent_since.get_or_insert(time_ms);
             }

@@ -13,7 +13,7 @@ use std::{
 };
 
 /// Names the format and its version.
-const MAGIC: &[u8] = b"rampart/history/v2";
+const MAGIC: &[u8] = b"rampart/history/v3";
 
 /// Appends records to a history file.
 pub struct HistoryWriter(GzEncoder<File>);
@@ -67,7 +67,7 @@ fn decode_file(path: &Path) -> anyhow::Result<History> {
         Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error.into()),
         _ => {}
     }
-    ensure!(bytes.starts_with(MAGIC), "the file is not a history of version 2");
+    ensure!(bytes.starts_with(MAGIC), "the file is not a history of version 3");
     let (header, mut remainder) = postcard::take_from_bytes(&bytes[MAGIC.len()..])?;
     let mut records = Vec::new();
     loop {

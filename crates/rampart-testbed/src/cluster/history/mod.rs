@@ -7,7 +7,7 @@ mod file;
 
 pub use file::{HistoryWriter, read_history};
 
-use rampart_types::{Day, Digest, FederationId, Position, ServerIndex};
+use rampart_types::{ConfigurationNumber, Day, Digest, FederationId, Position, ServerIndex};
 use serde::{Deserialize, Serialize};
 
 /// Milliseconds from [`Header::start_unix_ms`]. Observation begins before the load, at a
@@ -26,6 +26,8 @@ pub struct History {
 pub struct Header {
     pub federation_id: FederationId,
     pub server_count: usize,
+    /// The last servers, each of which replaces another during the run.
+    pub joiner_count: usize,
     pub day_min_duration_ms: u64,
     pub seed: u64,
     /// The wall-clock time at which the load starts.
@@ -76,6 +78,11 @@ pub enum Record {
     /// The recorder finished. A history without this record was interrupted.
     End(GeneratorSummary),
     Reads(ReadSummary),
+    /// Configuration `number` applies after `final_position`.
+    Switch {
+        number: ConfigurationNumber,
+        final_position: Position,
+    },
 }
 
 /// Increments of the counts for the events scheduled for `origin` in one second.
@@ -184,6 +191,8 @@ pub enum Fault {
     Ended,
     /// The server's disk lost data.
     DiskChanged,
+    /// The server has been replaced as planned, and is no longer observed.
+    Left,
 }
 
 /// The days in a feed that one reader followed.

@@ -50,7 +50,7 @@ pub struct StartArguments {
     /// Runs servers that accept unsigned events, for `bench --opaque`.
     #[arg(long, conflicts_with_all = ["liars", "program"])]
     opaque: bool,
-    /// Waits up to this time until the started honest servers are `current`.
+    /// Waits up to this time until the started honest founders are `current`.
     #[arg(long)]
     wait_seconds: Option<u64>,
 }
@@ -126,8 +126,12 @@ pub(super) fn start_servers(arguments: StartArguments) -> Result<()> {
         }
     }
     if let Some(seconds) = arguments.wait_seconds {
+        // A joiner has no links before its proposal has passed.
+        let founders = ServerList::list_all(cluster.load_federation()?.committee.get_size());
         let honest_servers = servers.subtract(&liars);
-        cluster.servers.retain(|record| honest_servers.contains(record.index));
+        cluster
+            .servers
+            .retain(|it| honest_servers.contains(it.index) && founders.contains(it.index));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(wait_until_current(&cluster.servers, Duration::from_secs(seconds)))?;
     }

@@ -1,5 +1,6 @@
 //! Which host runs which servers, and which host sends which events.
 
+use crate::cluster::load::Replacement;
 use crate::server_list::ServerList;
 use anyhow::{Context, Result, bail, ensure};
 use rampart_server::files::read_json;
@@ -18,6 +19,9 @@ pub(super) struct Layout {
     version: u32,
     pub host_index: usize,
     pub hosts: Vec<Host>,
+    /// The founders that get a joiner on their host. The joiners are numbered after all founders, in this order.
+    #[serde(default)]
+    replaced_servers: Vec<ServerIndex>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,7 +59,37 @@ impl Layout {
             usize::from(next_server) <= MAX_SERVER_COUNT,
             "the hosts have more than {MAX_SERVER_COUNT} servers"
         );
-        Ok(Self { version: LAYOUT_VERSION, host_index, hosts })
+        Ok(Self { version: LAYOUT_VERSION, host_index, hosts, replaced_servers: Vec::new() })
+    }
+
+    /// Adds a joiner for each of the founders `servers`.
+    pub fn add_joiners(&mut self, servers: &ServerList) -> Result<()> {
+        let founder_count = self.count_founders();
+        servers.validate(founder_count)?;
+        ensure!(
+            founder_count + servers.0.len() <= MAX_SERVER_COUNT,
+            "founders and joiners are more than {MAX_SERVER_COUNT} servers"
+        );
+        self.replaced_servers = servers.iter().collect();
+        Ok(())
+    }
+
+    fn count_founders(&self) -> usize {
+        self.hosts.last().map_or(0, |host| host.servers.end.into())
+    }
+
+    pub fn list_replacements(&self) -> Vec<Replacement> {
+        let pairs = self.replaced_servers.iter().zip(self.count_founders() as u16..);
+        pairs
+            .map(|(founder, index)| Replacement { founder: *founder, joiner: ServerIndex(index) })
+            .collect()
+    }
+
+    /// Returns the index of the host that runs `server`.
+    pub fn find_host_index(&self, server: ServerIndex) -> usize {
+        let joiner_offset = server.as_usize().checked_sub(self.count_founders());
+        let founder = joiner_offset.map_or(server, |offset| self.replaced_servers[offset]);
+        self.hosts.partition_point(|host| host.servers.end <= founder.0)
     }
 
     pub fn read(directory: &Path) -> Result<Self> {
@@ -77,8 +111,13 @@ impl Layout {
         Ok(replace_file(&directory.join(LAYOUT_FILE_NAME), &serde_json::to_vec_pretty(self)?[..])?)
     }
 
-    pub fn list_local_servers(&self) -> ServerList {
+    pub fn list_local_founders(&self) -> ServerList {
         self.hosts[self.host_index].servers.clone().map(ServerIndex).collect()
+    }
+
+    pub fn list_local_servers(&self) -> ServerList {
+        let servers = ServerList::list_all(self.count_founders() + self.replaced_servers.len());
+        servers.iter().filter(|server| self.find_host_index(*server) == self.host_index).collect()
     }
 
     /// Returns the part of `origin_rates` that this host sends. Every host computes the same
@@ -94,10 +133,10 @@ impl Layout {
         let (host_count, total_rate) =
             (self.hosts.len(), origin_rates.iter().map(|(_, rate)| rate).sum::<f64>());
         let mut spare_rates = vec![max_host_rate.max(total_rate / host_count as f64); host_count];
-        let find_host =
-            |origin: ServerIndex| self.hosts.partition_point(|host| host.servers.end <= origin.0);
-        let mut remaining: Vec<_> =
-            origin_rates.iter().map(|&(origin, rate)| (origin, find_host(origin), rate)).collect();
+        let mut remaining: Vec<_> = origin_rates
+            .iter()
+            .map(|&(origin, rate)| (origin, self.find_host_index(origin), rate))
+            .collect();
         remaining.sort_by(|first, second| first.2.total_cmp(&second.2));
         let mut selected = Vec::new();
         for distance in 0..host_count {

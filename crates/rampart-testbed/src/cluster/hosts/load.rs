@@ -78,6 +78,7 @@ pub(super) fn run_load(arguments: LoadArguments) -> Result<()> {
         cluster,
         observed_servers: layout.list_local_servers().subtract(&exclude),
         usable_servers,
+        replacements: layout.list_replacements(),
         workload,
         seed,
         duration,

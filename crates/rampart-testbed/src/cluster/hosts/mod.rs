@@ -3,6 +3,7 @@
 //! The operator runs each command on every host, by any means. Hosts agree on the federation
 //! through a shared seed and on the start of the load through the wall clock.
 
+mod change_members;
 mod control;
 mod layout;
 mod load;
@@ -15,6 +16,7 @@ use crate::server_list::ServerList;
 use anyhow::{Result, ensure};
 use layout::Layout;
 use rampart::cluster::Cluster;
+use rampart_types::ServerIndex;
 use std::path::PathBuf;
 
 /// The largest distance of an agreed time from now. A larger one is a mistake, such as a time in
@@ -32,6 +34,8 @@ pub enum HostsCommand {
     Stop(control::StopArguments),
     /// Sends this host's part of the workload, and records a history.
     Load(Box<load::LoadArguments>),
+    /// Proposes and votes, as this host's operators, that the joiners replace their founders.
+    ChangeMembers(change_members::ChangeArguments),
     /// Records whether servers still hold every receipt in this host's history.
     Verify(verify::VerifyArguments),
     /// Merges the histories of all hosts, checks them, and prints the report.
@@ -45,6 +49,7 @@ pub fn run_hosts(command: HostsCommand) -> Result<()> {
         HostsCommand::Start(arguments) => control::start_servers(arguments),
         HostsCommand::Stop(arguments) => control::stop_servers(arguments),
         HostsCommand::Load(arguments) => load::run_load(*arguments),
+        HostsCommand::ChangeMembers(arguments) => change_members::change_members(arguments),
         HostsCommand::Verify(arguments) => verify::verify_history(arguments),
         HostsCommand::Report(arguments) => report::print_report(arguments),
     }
@@ -64,6 +69,11 @@ impl HostDirectory {
         lists.iter().try_for_each(|list| list.validate(cluster.servers.len()))?;
         Ok((cluster, layout))
     }
+}
+
+/// Returns the file with the descriptor of `joiner`, which every host has.
+fn get_descriptor_path(cluster: &Cluster, joiner: ServerIndex) -> PathBuf {
+    cluster.genesis.with_file_name(format!("descriptor-{joiner}.json"))
 }
 
 /// Converts an agreed Unix time from seconds to milliseconds.

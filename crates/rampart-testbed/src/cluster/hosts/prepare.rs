@@ -1,11 +1,15 @@
 //! `hosts prepare`.
 
-use super::{HostDirectory, Layout, layout::LAYOUT_FILE_NAME};
+use super::{HostDirectory, Layout, get_descriptor_path, layout::LAYOUT_FILE_NAME};
+use crate::{cluster::load::Replacement, server_list::ServerList};
 use anyhow::{Context, Result, ensure};
 use rampart::cluster::{Cluster, FederationSpec, ServerAddresses, create_federation};
-use rampart::cluster::{override_parameters, parse_setting};
-use rampart_server::{Home, files::read_text};
-use rampart_types::{Digest, Parameters};
+use rampart::cluster::{
+    ServerRecord, create_home_from_template, override_parameters, parse_setting,
+};
+use rampart_server::{Home, MemberKeys, files::read_text};
+use rampart_storage::atomic_file::replace_file;
+use rampart_types::{Digest, Parameters, ServerIndex, crypto::ceremony::Descriptor};
 use std::{
     fs,
     net::IpAddr,
@@ -53,6 +57,9 @@ pub struct PrepareArguments {
     /// Sets a key of each `config.toml`.
     #[arg(long = "config", value_name = "KEY=VALUE", value_parser = parse_setting)]
     config_overrides: Vec<(String, toml::Value)>,
+    /// Creates a joiner on the host of each of these servers, which `hosts change-members` puts in its place.
+    #[arg(long, value_name = "LIST", default_value = "", hide_default_value = true)]
+    joiners_for: ServerList,
     /// Stops and deletes the servers that an earlier `prepare` created in DIR.
     #[arg(long)]
     replace: bool,
@@ -60,11 +67,12 @@ pub struct PrepareArguments {
 
 pub(super) fn prepare_host(arguments: PrepareArguments) -> Result<()> {
     let directory = &arguments.directory.dir;
-    let layout = Layout::parse(
+    let mut layout = Layout::parse(
         &read_text(&arguments.hosts)?,
         arguments.host_index,
         arguments.servers_per_host,
     )?;
+    layout.add_joiners(&arguments.joiners_for)?;
     let spec = arguments.build_spec(&layout)?;
     if directory.join(LAYOUT_FILE_NAME).exists() {
         ensure!(
@@ -74,16 +82,17 @@ pub(super) fn prepare_host(arguments: PrepareArguments) -> Result<()> {
         );
         remove_federation(directory)?;
     }
-    let cluster = create_federation(directory, &spec)?;
-    let local_servers = layout.list_local_servers();
-    for server in local_servers.iter() {
+    let mut cluster = create_federation(directory, &spec)?;
+    for server in layout.list_local_founders().iter() {
         let home = Home::new(&cluster.servers[server.as_usize()].home);
         let mut config = home.read_config()?;
         config.peer_listen_address.set_ip(arguments.listen_address);
         config.api_listen_address.set_ip(arguments.listen_address);
         home.write_config(&config)?;
     }
+    arguments.create_joiners(&layout, &mut cluster)?;
     layout.write(directory)?;
+    let local_servers = layout.list_local_servers();
     // The homes must survive a power loss in the test that follows.
     rustix::fs::sync();
     println!("Prepared servers [{local_servers}] of federation {}", cluster.load_federation()?.id);
@@ -91,19 +100,53 @@ pub(super) fn prepare_host(arguments: PrepareArguments) -> Result<()> {
 }
 
 impl PrepareArguments {
-    fn build_spec(&self, layout: &Layout) -> Result<FederationSpec> {
-        let mut addresses = Vec::new();
-        for host in &layout.hosts {
-            for index in host.servers.clone() {
-                let format_address = |offset| {
-                    let port = self.base_port.checked_add(2 * index + offset);
-                    port.map(|port| format!("{}:{port}", host.name))
-                        .context("--base-port is too high")
-                };
-                addresses
-                    .push(ServerAddresses { peer: format_address(0)?, api: format_address(1)? });
+    /// Returns the peer port and the API port of `server`.
+    fn compute_ports(&self, server: ServerIndex) -> Result<[u16; 2]> {
+        let api_port = self.base_port.checked_add(2 * server.0 + 1);
+        api_port.map(|port| [port - 1, port]).context("--base-port is too high")
+    }
+
+    fn build_addresses(&self, layout: &Layout, server: ServerIndex) -> Result<ServerAddresses> {
+        let name = &layout.hosts[layout.find_host_index(server)].name;
+        let [peer, api] = self.compute_ports(server)?.map(|port| format!("{name}:{port}"));
+        Ok(ServerAddresses { peer, api })
+    }
+
+    /// Adds all joiners to `cluster`, writes their descriptors, and creates the homes of the local ones.
+    fn create_joiners(&self, layout: &Layout, cluster: &mut Cluster) -> Result<()> {
+        for Replacement { founder, joiner } in layout.list_replacements() {
+            let (addresses, name) =
+                (self.build_addresses(layout, joiner)?, format!("server-{joiner}"));
+            let seed = Digest::compute_sha256(&[self.seed.as_bytes(), name.as_bytes()]);
+            let keys = MemberKeys::derive(seed.0);
+            let directory = cluster.genesis.with_file_name(&name);
+            let descriptor = Descriptor::sign(name, addresses.peer, &keys.secrets)?;
+            replace_file(
+                &get_descriptor_path(cluster, joiner),
+                &serde_json::to_vec(&descriptor)?[..],
+            )?;
+            if layout.find_host_index(joiner) == layout.host_index {
+                let template = Home::new(&cluster.servers[founder.as_usize()].home);
+                let addresses =
+                    self.compute_ports(joiner)?.map(|port| (self.listen_address, port).into());
+                create_home_from_template(&template, &directory, addresses, Vec::new())?
+                    .write_member_keys(&keys)?;
             }
+            let api_url = format!("http://{}", addresses.api);
+            cluster.servers.push(ServerRecord {
+                index: joiner,
+                home: directory,
+                api_url,
+                pid: None,
+            });
         }
+        cluster.write()
+    }
+
+    fn build_spec(&self, layout: &Layout) -> Result<FederationSpec> {
+        let founders = layout.hosts.iter().flat_map(|host| host.servers.clone()).map(ServerIndex);
+        let addresses =
+            founders.map(|server| self.build_addresses(layout, server)).collect::<Result<_>>()?;
         let parameters = Parameters {
             day_min_duration_ms: DEFAULT_DAY_MIN_DURATION_MS,
             day_iterations: DEFAULT_DAY_ITERATIONS,
@@ -120,7 +163,7 @@ impl PrepareArguments {
             test_account_count: self.accounts,
             account_cache_directory: Some(self.account_cache.clone().unwrap_or(default_cache)),
             seed: Some(Digest::compute_sha256(&[self.seed.as_bytes()]).0),
-            local_indexes: Some(layout.list_local_servers().iter().collect()),
+            local_indexes: Some(layout.list_local_founders().iter().collect()),
             config_overrides: self.config_overrides.iter().cloned().collect(),
         };
         if self.accounts < MIN_REALISTIC_ACCOUNT_COUNT {
@@ -141,8 +184,10 @@ fn remove_federation(directory: &Path) -> Result<()> {
     let shared = Home::new(directory);
     let paths =
         [shared.get_genesis_path(), shared.get_accounts_path(), directory.join(LAYOUT_FILE_NAME)];
-    for path in paths.iter().filter(|path| path.exists()) {
-        fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
+    let descriptor_paths =
+        cluster.servers.iter().map(|server| get_descriptor_path(&cluster, server.index));
+    for path in descriptor_paths.chain(paths).filter(|path| path.exists()) {
+        fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
     }
     Ok(())
 }

@@ -67,6 +67,13 @@ pub struct Detail {
     pub default_reader_count: usize,
 }
 
+/// A founder, and the server that takes its place during the run.
+#[derive(Clone, Copy, Debug)]
+pub struct Replacement {
+    pub founder: ServerIndex,
+    pub joiner: ServerIndex,
+}
+
 /// What one generator does.
 pub struct LoadPlan {
     pub cluster: Cluster,
@@ -74,6 +81,8 @@ pub struct LoadPlan {
     pub observed_servers: ServerList,
     /// The servers that may receive events and serve the readers.
     pub usable_servers: ServerList,
+    /// The replacements on all hosts. The joiners are the last servers of `cluster`.
+    pub replacements: Vec<Replacement>,
     pub workload: Workload,
     pub seed: u64,
     pub duration: Duration,
@@ -88,6 +97,7 @@ pub struct LoadPlan {
 /// A running load.
 pub struct Load {
     session: Arc<Session>,
+    start_position: Position,
     observed_servers: ServerList,
     pacer: Pacer,
     observers: JoinSet<()>,
@@ -145,6 +155,7 @@ impl Load {
         let header = Header {
             federation_id: federation.id,
             server_count: cluster.servers.len(),
+            joiner_count: plan.replacements.len(),
             // The day of a change keeps its earlier duration.
             day_min_duration_ms: federation
                 .get_parameters()
@@ -163,10 +174,24 @@ impl Load {
         let mut observers = JoinSet::new();
         for server in observed_servers.iter() {
             let config = Home::new(&cluster.servers[server.as_usize()].home).read_config()?;
-            let bound_ms = config.get_freshness_bound().as_millis() as u64;
+            let bound = config.compute_freshness_bound(federation.committee.get_size());
+            let bound_ms = bound.as_millis() as u64;
             session.recorder.add_record(Record::FreshnessBound { server, bound_ms });
-            observers.spawn(observer::watch_checkpoints(session.clone(), server));
-            observers.spawn(observer::poll_server(session.clone(), server, *detail));
+            let is_replaced = plan.replacements.iter().any(|it| it.founder == server);
+            observers.spawn(observer::observe_server(
+                session.clone(),
+                server,
+                *detail,
+                is_replaced,
+            ));
+        }
+        for &Replacement { joiner, .. } in &plan.replacements {
+            if usable_servers.contains(joiner) {
+                session.router.suspect_server(joiner);
+            }
+            if observed_servers.contains(joiner) {
+                observers.spawn(observer::watch_joiner(session.clone(), joiner));
+            }
         }
         let (final_position, mut readers) = (watch::Sender::new(None), JoinSet::new());
         let rate = plan.workload.compute_rate(plan.duration);
@@ -175,8 +200,10 @@ impl Load {
             true => options.reader_count.map_or(detail.default_reader_count, usize::from),
             false => 0,
         };
+        let joiners = plan.replacements.iter().map(|it| it.joiner).collect();
+        let observed_founders = observed_servers.subtract(&joiners);
         let first_servers =
-            observed_servers.iter().rev().chain(session.router.list_usable_servers());
+            observed_founders.iter().rev().chain(session.router.list_usable_servers());
         for server in first_servers.cycle().take(reader_count) {
             let final_position = final_position.subscribe();
             readers.spawn(feed::follow_feed(
@@ -208,7 +235,15 @@ impl Load {
         };
         let pacer = Pacer::start(session.clone(), accounts, events, compute_thread_count(rate))?;
         let observed_servers = plan.observed_servers;
-        Ok(Self { session, observed_servers, pacer, observers, readers, final_position })
+        Ok(Self {
+            session,
+            start_position,
+            observed_servers,
+            pacer,
+            observers,
+            readers,
+            final_position,
+        })
     }
 
     /// Returns the connections and the recorder.
@@ -279,6 +314,7 @@ impl Load {
         {
             feed::audit_roots(session, server, log_size - 1, final_position).await;
         }
+        session.record_switches(&self.observed_servers, self.start_position).await;
         session
             .public_clients
             .iter()

@@ -1,10 +1,10 @@
 //! Records what one server serves and when, its labels and its metrics.
 
 use super::{Detail, Session};
-use crate::cluster::history::{LabelSample, MetricsSample, Record, RootSource, TimeMs};
+use crate::cluster::history::{Fault, LabelSample, MetricsSample, Record, RootSource, TimeMs};
 use anyhow::{Context, Result};
 use rampart_client::{ClientError, ErrorCause, StreamMessage};
-use rampart_types::{Position, ServerIndex, api::ServerState};
+use rampart_types::{Position, ServerIndex, api::Role, api::ServerState};
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 /// The counters that a report sums, without the prefix `rampart_` and the suffix `_total`. One that
@@ -43,16 +43,52 @@ pub(super) const COUNTER_NAMES: &[&str] = &[
     "peer_received_history_bytes",
 ];
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+const ROLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The polls of different servers spread over this interval.
 const POLL_SPREAD_MS: TimeMs = 200;
 
-/// Follows the checkpoint stream of `server` until the task is aborted.
-pub(super) async fn watch_checkpoints(session: Arc<Session>, server: ServerIndex) {
+/// Observes `server` until the task is aborted or, if it `is_replaced`, until it is no member.
+pub(super) async fn observe_server(
+    session: Arc<Session>,
+    server: ServerIndex,
+    detail: Detail,
+    is_replaced: bool,
+) {
+    tokio::select! {
+        () = watch_checkpoints(&session, server) => {}
+        () = poll_server(&session, server, detail) => {}
+        () = wait_for_role(&session, server, Role::has_left), if is_replaced => {}
+    }
+    let time_ms = session.recorder.clock.get_time();
+    session.recorder.add_record(Record::Unreachable { server, time_ms });
+    session.recorder.add_record(Record::Fault { server, time_ms, fault: Fault::Left });
+}
+
+/// Records that the joiner `server` is not live until it is a member.
+pub(super) async fn watch_joiner(session: Arc<Session>, server: ServerIndex) {
+    let recorder = &session.recorder;
+    recorder.add_record(Record::Fault { server, time_ms: TimeMs::MIN, fault: Fault::Started });
+    wait_for_role(&session, server, |role| role == Role::Member).await;
+    recorder.add_record(Record::Fault {
+        server,
+        time_ms: recorder.clock.get_time(),
+        fault: Fault::Ended,
+    });
+}
+
+async fn wait_for_role(session: &Session, server: ServerIndex, is_expected: impl Fn(Role) -> bool) {
+    while !session.get_client(server).get_status().await.is_ok_and(|it| is_expected(it.body.role)) {
+        tokio::time::sleep(ROLE_POLL_INTERVAL).await;
+    }
+}
+
+/// Follows the checkpoint stream of `server`, and never returns.
+async fn watch_checkpoints(session: &Session, server: ServerIndex) {
     let recorder = &session.recorder;
     let mut is_first_connection = true;
     loop {
         let mut last_heard_ms = recorder.clock.get_time();
-        let Err(error) = follow_stream(&session, server, &mut last_heard_ms).await;
+        let Err(error) = follow_stream(session, server, &mut last_heard_ms).await;
         let time_ms = match error.get_cause() {
             Some(ErrorCause::Timeout) => last_heard_ms,
             _ => recorder.clock.get_time(),
@@ -105,8 +141,8 @@ async fn follow_stream(
     }
 }
 
-/// Samples the label and the metrics of `server` until the task is aborted.
-pub(super) async fn poll_server(session: Arc<Session>, server: ServerIndex, detail: Detail) {
+/// Samples the label and the metrics of `server`, and never returns.
+async fn poll_server(session: &Session, server: ServerIndex, detail: Detail) {
     let (recorder, client) = (&session.recorder, session.get_client(server));
     let offset_ms = TimeMs::from(server.0) % POLL_SPREAD_MS;
     let mut metrics_tick_ms = 0;

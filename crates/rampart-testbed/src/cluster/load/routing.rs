@@ -2,7 +2,7 @@
 
 use crate::server_list::ServerList;
 use rampart_client::ServerClient;
-use rampart_types::{ServerIndex, api::ServerState};
+use rampart_types::{ServerIndex, api::Role, api::ServerState};
 use rand::seq::SliceRandom;
 use std::sync::{
     Arc,
@@ -75,7 +75,8 @@ impl Router {
         tokio::spawn(async move {
             let mut interval = MIN_PROBE_INTERVAL;
             while !client.get_status().await.is_ok_and(|reply| {
-                reply.body.is_accepting_events || reply.label.state == ServerState::Current
+                reply.body.is_accepting_events
+                    || reply.label.state == ServerState::Current && reply.body.role == Role::Member
             }) {
                 tokio::time::sleep(interval).await;
                 interval = MAX_PROBE_INTERVAL.min(2 * interval);

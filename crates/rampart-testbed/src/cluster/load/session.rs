@@ -2,14 +2,16 @@
 
 use super::public_clients::PublicClients;
 use super::{ClientOptions, Recorder, certificates::CertificateChecker, routing::Router};
-use crate::server_list::ServerList;
+use crate::{cluster::history::Record, server_list::ServerList};
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use rampart::cluster::Cluster;
 use rampart_client::{HttpVersion, ServerClient, TransportConfig};
-use rampart_types::{Checkpoint, Federation, Nonce, Parameters, Position, ServerIndex};
+use rampart_types::{
+    Checkpoint, ConfigurationNumber, Federation, Nonce, Parameters, Position, ServerIndex,
+};
 use std::{sync::Arc, time::Duration};
 
 /// A server that is silent for this long is unreachable. Streams have a heartbeat each second.
@@ -125,6 +127,24 @@ impl Session {
             *self.parameters.lock() = Arc::new(Parameters::from_map(&configuration.parameters)?);
             if configuration.number == number {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Records each change of the configuration after `start_position`.
+    pub(super) async fn record_switches(&self, servers: &ServerList, start_position: Position) {
+        // A change that keeps the keys causes no download by itself.
+        if let Some(server) = servers.iter().find(|server| self.recorder.is_reachable(*server)) {
+            _ = self.download_chain(server).await;
+        }
+        let chain = self.certificates.verifier.get_chain();
+        for transition in chain.list_transitions_after(ConfigurationNumber(0)) {
+            let final_position = transition.certificate.checkpoint.log_size;
+            if final_position > start_position {
+                self.recorder.add_record(Record::Switch {
+                    number: transition.change.number,
+                    final_position,
+                });
             }
         }
     }

@@ -45,7 +45,8 @@ impl Series<'_> {
         (self.0[self.0.len() - 1].time_ms - self.0[0].time_ms).max(1) as f64 / 1e3
     }
 
-    /// A round survives a restart, so its rate comes from the first and last samples.
+    /// A round survives a restart, so its rate comes from the first and last samples. It starts
+    /// again at a switch, which the window should not contain.
     fn compute_round_rate(&self) -> f64 {
         self.0[self.0.len() - 1].round.saturating_sub(self.0[0].round) as f64 / self.get_seconds()
     }

@@ -4,11 +4,13 @@ mod costs;
 mod latency;
 mod network;
 mod reads;
+mod switches;
 
 pub use costs::Costs;
 pub use latency::{INFINITE_LATENCY_MS, Percentiles};
 pub(super) use network::NetworkMeter;
 pub use network::{NetworkReport, QueueReport};
+pub use switches::SwitchReport;
 
 use crate::cluster::checker::{MergedHistory, Violation, find_violations};
 use crate::cluster::history::{ReadSummary, TimeMs};
@@ -48,6 +50,10 @@ pub struct Report {
     pub day_count: usize,
     /// Servers that were not live at some time, so that latency did not wait for them.
     pub absent_servers: Vec<ServerIndex>,
+    /// The changes of the configuration during the whole run.
+    pub switches: Vec<SwitchReport>,
+    /// When the last joiner became a `current` member.
+    pub last_join_time_ms: Option<TimeMs>,
     pub interrupted_history_count: usize,
     pub generator: GeneratorLoad,
     /// The reads of the whole run, if it has a public server.
@@ -213,6 +219,8 @@ impl Report {
                 .filter(|(_, entry)| !entry.absences.is_empty())
                 .map(|(server, _)| *server)
                 .collect(),
+            switches: switches::list_switches(history),
+            last_join_time_ms: history.iter_joiners().filter_map(|it| it.1.find_join_time()).max(),
             interrupted_history_count: history.interrupted_history_count,
             generator: GeneratorLoad::new(history),
             reads: history.reads.iter().copied().reduce(ReadSummary::merge),
@@ -319,7 +327,12 @@ impl fmt::Display for Report {
         ];
         let reads = self.reads.map(|reads| ("Reads", reads.to_string()));
         let network = self.network.iter().flat_map(NetworkReport::list_rows);
-        for (name, value) in rows.into_iter().chain(reads).chain(network) {
+        let switches = self.switches.iter().map(|switch| ("Switch", switch.to_string()));
+        let joiners =
+            self.last_join_time_ms.map(|it| ("Joiners", format!("current members at {it} ms")));
+        for (name, value) in
+            rows.into_iter().chain(switches).chain(joiners).chain(reads).chain(network)
+        {
             writeln!(formatter, "{name:<13}{value}")?;
         }
         for Violation { promise, detail } in &self.violations {

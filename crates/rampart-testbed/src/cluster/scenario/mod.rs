@@ -126,6 +126,7 @@ async fn execute_scenario(
         start_unix_ms: None,
         options: section.clients.clone(),
         detail: DETAIL,
+        replacements: Vec::new(),
         history_path: None,
     })
     .await?;
