@@ -9,6 +9,7 @@ use std::{io, ops::Range, sync::Arc};
 /// A writer syncs after this many bytes, so that no large fsync delays those of the logs.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 const TEMPORARY_SUFFIX: &str = ".tmp";
+const LOCK_FILE_NAME: &str = "shards.lock";
 
 /// Keeps its objects out of the page cache, so each read comes from the device.
 pub struct DirectoryStore(pub Arc<dyn Disk>);
@@ -34,10 +35,11 @@ pub fn remove_temporary_objects(disk: &dyn Disk, prefixes: &[&str]) -> io::Resul
         .try_for_each(|it| remove_file_if_present(disk, &it))
 }
 
-/// Creates a file that no other writer of `name` uses, and returns it with its name.
+/// Creates a file that no other writer of `name` uses, and returns it with its name. A start removes
+/// the file of a running import, and must not reuse that name, which the import would then commit.
 fn create_temporary_file(disk: &dyn Disk, name: &str) -> io::Result<(Arc<dyn DiskFile>, String)> {
     static CREATION_LOCK: Mutex<()> = Mutex::new(());
-    let (_guard, mut writer_index) = (CREATION_LOCK.lock(), 0);
+    let (_guard, mut writer_index) = (CREATION_LOCK.lock(), disk.get_first_temporary_index());
     loop {
         let name = format!("{name}.{writer_index}{TEMPORARY_SUFFIX}");
         match disk.open_file_read_only(&name) {
@@ -80,7 +82,14 @@ impl ObjectStore for DirectoryStore {
     }
 
     fn remove_object(&self, name: &str) -> io::Result<()> {
-        remove_file_if_present(&*self.0, name)
+        match self.0.remove_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| self.0.sync_directory()),
+        }
+    }
+
+    fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
+        self.0.run_locked(LOCK_FILE_NAME, operation)
     }
 
     fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -33,6 +33,21 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// Runs `operation` under an exclusive lock of the file `name`, which it creates. A simulated disk
+    /// runs one job at a time, and needs none.
+    fn run_locked(
+        &self,
+        _name: &str,
+        operation: Box<dyn FnOnce() -> io::Result<()> + '_>,
+    ) -> io::Result<()> {
+        operation()
+    }
+
+    /// Returns the first index for the names of temporary files. It differs between processes.
+    fn get_first_temporary_index(&self) -> u64 {
+        0
+    }
+
     /// Blocks for `delay` before a failed read is repeated. A simulated disk returns at once.
     fn wait_before_retry(&self, _delay: Duration) {}
 }

@@ -124,6 +124,23 @@ impl Disk for FileDisk {
         Ok(Some((space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize)))
     }
 
+    fn run_locked(
+        &self,
+        name: &str,
+        operation: Box<dyn FnOnce() -> io::Result<()> + '_>,
+    ) -> io::Result<()> {
+        // Each call has its own descriptor, so the lock also excludes the threads of this process.
+        let OpenFile { file, path, .. } = OpenFile::create(&self.get_writable_path(name)?)?;
+        file.lock().map_err(add_context("lock", &path))?;
+        let result = operation();
+        let _ = file.unlock();
+        result
+    }
+
+    fn get_first_temporary_index(&self) -> u64 {
+        rand::random::<u64>() >> 1
+    }
+
     fn wait_before_retry(&self, delay: Duration) {
         std::thread::sleep(delay);
     }

@@ -121,6 +121,18 @@ impl Disk for ZeroFillDisk {
     fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
         self.disk.measure_space()
     }
+
+    fn run_locked(
+        &self,
+        name: &str,
+        operation: Box<dyn FnOnce() -> io::Result<()> + '_>,
+    ) -> io::Result<()> {
+        self.disk.run_locked(name, operation)
+    }
+
+    fn get_first_temporary_index(&self) -> u64 {
+        self.disk.get_first_temporary_index()
+    }
 }
 
 impl ZeroFillFile {

@@ -14,11 +14,16 @@ pub trait ObjectStore: Send + Sync {
     /// Starts an object. Of concurrent writers of `name`, the last to commit replaces the others.
     fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>>;
 
-    /// Removes an object if it exists. A crash may undo that.
+    /// Durably removes an object if it exists.
     fn remove_object(&self, name: &str) -> io::Result<()>;
 
     /// Returns the names that start with `prefix`.
     fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>>;
+
+    /// Runs `operation` while no other thread or process runs one on this store.
+    fn run_locked(&self, _operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "the object store has no lock"))
+    }
 }
 
 /// An object that readers do not see yet. Dropping it discards its bytes.

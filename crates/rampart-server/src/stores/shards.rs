@@ -48,6 +48,8 @@ struct State {
     move_count: u64,
     /// Whether a shard was committed, or a read has failed, since the mover's last pass.
     is_pass_due: bool,
+    /// Whether another process moves the shards, so that a listing can lack some.
+    is_beside_server: bool,
 }
 
 struct Remote {
@@ -99,7 +101,7 @@ impl ShardLocations {
             };
             list_store().map_err(|error| add_url(url, error))?;
         }
-        state.is_started = true;
+        (state.is_started, state.is_beside_server) = (true, true);
         drop(state);
         Ok(this)
     }
@@ -126,8 +128,9 @@ impl Shared {
 
     /// Returns the stores that have `name`, and an error for each that may have it.
     fn find_holders(&self, name: &str) -> Vec<io::Result<(StoreUrl, OwnedStore)>> {
+        let is_beside_server = self.state.lock().is_beside_server;
         let select = |url: &StoreUrl, store: &OwnedStore, names: &BTreeSet<String>| {
-            names.contains(name).then(|| (url.clone(), store.clone()))
+            (is_beside_server || names.contains(name)).then(|| (url.clone(), store.clone()))
         };
         self.select_remotes(select).into_iter().filter_map(Result::transpose).collect()
     }
@@ -234,6 +237,10 @@ impl ObjectStore for ShardLocations {
             }
         }
         Ok(all_names.into_iter().collect())
+    }
+
+    fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
+        self.0.local.run_locked(operation)
     }
 }
 

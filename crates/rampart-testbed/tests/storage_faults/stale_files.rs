@@ -8,8 +8,8 @@ use crate::{
     log_corruption::{create_written_disk, heal_log},
     log_model::{BlockGenerator, LogModel, count_blocks},
 };
-use rampart_core::ledger::LedgerStore;
-use rampart_storage::{AccountFile, Disk, StorageConfig, open_storage};
+use rampart_core::ledger::{LedgerStore, ObjectStore};
+use rampart_storage::{AccountFile, DirectoryStore, Disk, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use std::sync::Arc;
 
@@ -118,4 +118,17 @@ fn segment_of_another_branch_gives_no_proof_and_ends_the_log_at_the_next_start()
     let mut storage = open_disk(&disk).unwrap();
     assert!(count_blocks(&storage.log_reader) < model.blocks.len());
     assert_eq!(storage.log_store.read_detached_block().unwrap().map(|block| block.state), None);
+}
+
+/// The mover takes a shard in an earlier store for equal to the one in the configured store.
+#[test]
+fn a_removed_object_stays_removed_after_a_power_loss() {
+    for seed in 0..20 {
+        let disk = MemoryDisk::new();
+        let store = DirectoryStore(Arc::new(disk.clone()));
+        store.create_object("shard-0-0").unwrap().commit_object().unwrap();
+        store.remove_object("shard-0-0").unwrap();
+        disk.cut_power(seed);
+        assert!(disk.list_files().unwrap().is_empty(), "seed {seed}");
+    }
 }

@@ -37,10 +37,13 @@ impl ShardRebuild {
         target: &ShardTarget,
     ) -> io::Result<Self> {
         let (old_shard, seal) = (stores.shards.open_shard(&stored)?, stored.seal);
-        let indexes =
-            target.select_indexes(old_shard.as_ref().map_or(&[], ShardReader::get_indexes));
+        let select_indexes = |stored_indexes: &[u16]| target.select_indexes(stored_indexes);
         Ok(Self {
-            writer: stores.shards.create_shard(seal.segment_index, seal.generation, indexes)?,
+            writer: stores.shards.create_shard(
+                seal.segment_index,
+                seal.generation,
+                select_indexes,
+            )?,
             old_shard,
             batch: Vec::new(),
             next_position: seal.first_position,

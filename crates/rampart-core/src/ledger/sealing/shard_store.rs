@@ -32,7 +32,11 @@ pub struct ShardStore {
 /// Writes a shard, one stripe after the other.
 pub struct ShardWriter {
     writer: Box<dyn ObjectWriter>,
+    store: Arc<dyn ObjectStore>,
+    name: String,
     indexes: Vec<u16>,
+    /// The indexes of the stored shard when this writer started. It may drop only these.
+    initial_indexes: Vec<u16>,
 }
 
 /// Reads the stripes of one stored shard.
@@ -46,6 +50,12 @@ pub struct ShardReader {
 
 fn format_name(kind: &str, segment_index: u64, generation: Position) -> String {
     format!("{kind}-{segment_index}-{generation}")
+}
+
+fn read_header(store: &dyn ObjectStore, name: &str) -> io::Result<Option<Vec<u16>>> {
+    let header = store.read_object(name, 0..MAX_HEADER_BYTES)?.unwrap_or_default();
+    let indexes = Vec::<u16>::deserialize(&mut &header[..]).ok();
+    Ok(indexes.filter(|it| !it.is_empty() && FragmentSet::compute_proof_length(it).is_some()))
 }
 
 /// Returns the generations of the objects of `kind` in `store`, by segment index.
@@ -118,11 +128,9 @@ impl ShardStore {
         generation: Position,
         indexes: &[u16],
     ) -> io::Result<ShardWriter> {
-        let mut all_indexes = self.read_indexes(segment_index, generation)?.unwrap_or_default();
-        all_indexes.extend(indexes);
-        all_indexes.sort_unstable();
-        all_indexes.dedup();
-        self.create_shard(segment_index, generation, all_indexes)
+        self.create_shard(segment_index, generation, |stored_indexes| {
+            Vec::from_iter(BTreeSet::from_iter(stored_indexes.iter().chain(indexes).copied()))
+        })
     }
 
     /// Durably stores a table, which must have the digest in its seal.
@@ -139,10 +147,7 @@ impl ShardStore {
         segment_index: u64,
         generation: Position,
     ) -> io::Result<Option<Vec<u16>>> {
-        let name = format_name("shard", segment_index, generation);
-        let header = self.shards.read_object(&name, 0..MAX_HEADER_BYTES)?.unwrap_or_default();
-        let indexes = Vec::<u16>::deserialize(&mut &header[..]).ok();
-        Ok(indexes.filter(|it| !it.is_empty() && FragmentSet::compute_proof_length(it).is_some()))
+        read_header(&*self.shards, &format_name("shard", segment_index, generation))
     }
 
     /// Opens the shard of `stored`.
@@ -163,18 +168,19 @@ impl ShardStore {
         Ok(Some(ShardReader { store: self.shards.clone(), name, indexes, stripes }))
     }
 
-    /// Starts a shard with the ascending `indexes`. It replaces the stored one, so they must include
-    /// those of [`Self::read_indexes`] that are still retained.
+    /// Starts a shard with the ascending indexes that `select_indexes` returns for the stored ones.
+    /// It replaces the stored shard, so they must include all that are still retained.
     pub fn create_shard(
         &self,
         segment_index: u64,
         generation: Position,
-        indexes: Vec<u16>,
+        select_indexes: impl FnOnce(&[u16]) -> Vec<u16>,
     ) -> io::Result<ShardWriter> {
-        let mut writer =
-            self.shards.create_object(&format_name("shard", segment_index, generation))?;
+        let (store, name) = (self.shards.clone(), format_name("shard", segment_index, generation));
+        let initial_indexes = read_header(&*store, &name)?.unwrap_or_default();
+        let (indexes, mut writer) = (select_indexes(&initial_indexes), store.create_object(&name)?);
         writer.append_bytes(&encode(&indexes))?;
-        Ok(ShardWriter { writer, indexes })
+        Ok(ShardWriter { writer, store, name, indexes, initial_indexes })
     }
 }
 
@@ -189,9 +195,22 @@ impl ShardWriter {
         self.writer.append_bytes(fragments.as_bytes())
     }
 
-    /// Makes the shard durable and visible.
+    /// Makes the shard durable and visible. Fails with [`io::ErrorKind::AlreadyExists`] if that would
+    /// drop an index that another writer has added meanwhile, because this server may have attested to it.
     pub fn commit_shard(self) -> io::Result<()> {
-        self.writer.commit_object()
+        let Self { writer, store, name, indexes, initial_indexes } = self;
+        let is_known = |index: &u16| {
+            indexes.binary_search(index).is_ok() || initial_indexes.binary_search(index).is_ok()
+        };
+        store.run_locked(Box::new(|| {
+            match read_header(&*store, &name)?.into_iter().flatten().find(|it| !is_known(it)) {
+                Some(index) => Err(io::Error::new(
+                    io::ErrorKind::AlreadyExists,
+                    format!("another writer has added fragment index {index} to {name}"),
+                )),
+                None => writer.commit_object(),
+            }
+        }))
     }
 }
 

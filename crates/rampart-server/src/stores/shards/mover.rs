@@ -214,12 +214,15 @@ impl ShardMover {
     /// Renames `NAME.moving` to `NAME`, unless a newer shard has that name.
     fn restore_local_name(&self, name: &str) -> io::Result<()> {
         let (shared, moving_name) = (&self.shared, &format_moving_name(name));
-        let mut state = shared.state.lock();
-        state.move_count += 1;
-        match self.has_local_file(name)? {
-            true => shared.local.remove_object(moving_name)?,
-            false => shared.disk.rename_file(moving_name, name)?,
-        }
-        shared.disk.sync_directory()
+        // An import commits in another process.
+        shared.local.run_locked(Box::new(|| {
+            let mut state = shared.state.lock();
+            state.move_count += 1;
+            match self.has_local_file(name)? {
+                true => shared.local.remove_object(moving_name)?,
+                false => shared.disk.rename_file(moving_name, name)?,
+            }
+            shared.disk.sync_directory()
+        }))
     }
 }

@@ -1,7 +1,8 @@
 use super::*;
 use crate::stores::{UploadSettings, ownership::StoreOwner};
-use rampart_storage::FileDisk;
-use rampart_types::{FederationId, MemberId};
+use rampart_core::ledger::sealing::{ShardStore, ShardWriter};
+use rampart_storage::{FileDisk, remove_temporary_objects};
+use rampart_types::{FederationId, MemberId, Position};
 use std::{fs, path::PathBuf};
 
 /// A data directory, beside the directories of its stores.
@@ -218,4 +219,90 @@ fn reads_and_removals_beside_the_mover_see_the_last_write() {
             mover.run_pass().unwrap();
         }
     });
+}
+
+fn build_shard_store(shards: impl ObjectStore + 'static) -> ShardStore {
+    let shards = Arc::new(shards);
+    ShardStore { shards: shards.clone(), tables: shards }
+}
+
+fn start_writer(store: &ShardStore, indexes: &[u16]) -> ShardWriter {
+    store.extend_shard(7, Position(0), indexes).unwrap()
+}
+
+fn read_indexes(store: &ShardStore) -> Vec<u16> {
+    store.read_indexes(7, Position(0)).unwrap().unwrap()
+}
+
+impl Fixture {
+    fn open_data_disk(&self) -> Arc<FileDisk> {
+        Arc::new(FileDisk::open_unlocked(&self.get_path("data")).unwrap())
+    }
+
+    fn start_import(&self) -> ShardStore {
+        build_shard_store(ShardLocations::open_beside_server(self.open_data_disk()).unwrap())
+    }
+}
+
+#[test]
+fn a_slow_writer_drops_no_index_that_another_has_added() {
+    for is_moved in [false, true] {
+        let fixture = Fixture::new();
+        let (shards, mut mover) = fixture.fill_first_store();
+        let (server, import) = (build_shard_store(shards), fixture.start_import());
+        let slow_writers = [&server, &import].map(|store| start_writer(store, &[1, 2]));
+        start_writer(&server, &[1, 2, 3]).commit_shard().unwrap();
+        if is_moved {
+            mover.run_pass().unwrap();
+        }
+        for writer in slow_writers {
+            check_error(writer.commit_shard(), "has added fragment index 3 to shard-7-0");
+        }
+        assert_eq!(read_indexes(&server), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn a_rebuild_drops_only_the_indexes_that_it_has_read() {
+    let fixture = Fixture::new();
+    let server = build_shard_store(fixture.fill_first_store().0);
+    let start_rebuild = || server.create_shard(7, Position(0), |it| it[1..].to_vec()).unwrap();
+    start_writer(&server, &[1, 2, 3]).commit_shard().unwrap();
+    start_rebuild().commit_shard().unwrap();
+    assert_eq!(read_indexes(&server), [2, 3]);
+    let rebuild = start_rebuild();
+    start_writer(&fixture.start_import(), &[2047]).commit_shard().unwrap();
+    check_error(rebuild.commit_shard(), "fragment index 2047");
+    assert_eq!(read_indexes(&server), [2, 3, 2047]);
+}
+
+#[test]
+fn simultaneous_commits_keep_every_committed_index() {
+    let fixture = Fixture::new();
+    let server = build_shard_store(fixture.fill_first_store().0);
+    let directory = build_shard_store(DirectoryStore(fixture.open_data_disk()));
+    std::thread::scope(|scope| {
+        for (first_index, store) in (0..).zip([&server, &server, &directory, &directory]) {
+            scope.spawn(move || {
+                for index in (first_index..40).step_by(4) {
+                    while let Err(error) = start_writer(store, &[index]).commit_shard() {
+                        assert_eq!(error.kind(), io::ErrorKind::AlreadyExists);
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(read_indexes(&server), Vec::from_iter(0..40));
+}
+
+#[test]
+fn an_import_does_not_commit_the_incomplete_shard_of_a_restarted_server() {
+    let fixture = Fixture::new();
+    let server = build_shard_store(fixture.fill_first_store().0);
+    start_writer(&server, &[1]).commit_shard().unwrap();
+    let import_writer = start_writer(&fixture.start_import(), &[2]);
+    remove_temporary_objects(&*fixture.open_data_disk(), &[SHARD_PREFIX]).unwrap();
+    let _incomplete_writer = start_writer(&server, &[3]);
+    check_error(import_writer.commit_shard(), "cannot rename");
+    assert_eq!(read_indexes(&server), [1]);
 }

@@ -11,7 +11,7 @@ use rampart_types::{
     BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Position, StripeRow,
 };
 use rayon::prelude::*;
-use std::{ops::Range, path::PathBuf, sync::Arc};
+use std::{io, ops::Range, path::PathBuf, sync::Arc};
 
 /// They decode a stripe. No assignment has the last one, so a server keeps a shard with all of them.
 const DECODING_INDEXES: Range<u16> =
@@ -133,8 +133,13 @@ impl Importer {
                 batch_bytes = 0;
             }
         }
-        writer.commit_shard()?;
-        Ok(true)
+        match writer.commit_shard() {
+            // The server has added indexes meanwhile.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                self.restore_shard(index, generation, &indexes)
+            }
+            result => Ok(result.map(|()| true)?),
+        }
     }
 
     fn read_stripe(&mut self, first_position: Position) -> Result<Vec<Entry>> {
