@@ -150,3 +150,24 @@ Two questions remain that one machine has not answered, because `flood,flood-for
 
 1. Which of those three behaviours slows the rounds at 400 servers, and in which stage? Does `batch-for-quorum` with floods still miss on other hosts?
 2. Are T1 and T5 worse than in release 0.3.0, or were its hosts faster? Both builds run on the same 200 hosts, with profiles.
+
+## Sixth result
+
+Commit `f63be6a0` and release 0.3.0 (`9514d56`), on Zen 3 hosts without IFMA. The median host lost 1 to 5% of its CPU time, and the worst 32 to 63%. One run each, of 25 s without liars and 20 s with them.
+
+| Run at peak | Code | p50, s | p99 | Receipt's p99 | Refused | Cores a server |
+|---|---|---|---|---|---|---|
+| No liars | New | 4.69 | 8.05 | 2.34 | 0.18% | 0.91 |
+| | 0.3.0 | 8.99 | 12.2 | 2.03 | 0.06% | 1.13 |
+| 1,000 servers | New | 12.3 | 19.0 | 11.3 | 45% | 0.60 |
+| | 0.3.0 | 32.9 | 39.9 | 12.5 | 54% | 0.64 |
+| `flood-forwards` | New | 2.06 | 2.90 | 1.83 | 0.001% | 0.86 |
+| `bad-shares` | New | 4.62 | 13.4 | 11.8 | 43% | 0.78 |
+| `flood,flood-forwards,bad-shares` | New | 3.97 | 6.78 | 6.64 | 9% | 0.98 |
+| `batch-for-quorum,delay-acks,flood-within-rules,request-large-batches` | New | 4.35 | 7.22 | 6.94 | 12% | 0.92 |
+
+Both runs of 1,000 servers failed checks: 8 with the new code and 11 with 0.3.0, for servers that saved no event without failover or were unreachable at the end. The other runs passed every check.
+
+- **The suspected regression is none.** On the same hosts, 0.3.0 is slower at both sizes. Its published figures came from faster hosts.
+- **`bad-shares` alone causes the miss.** The guess that the floods do was wrong.
+- Without liars, one host that lost 56 to 63% of its CPU time probably sets the latency to the last server.
