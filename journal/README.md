@@ -22,6 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Filters use columns for each stripe and postings for each segment](filters.md)
 - [Flooders with faster links, and the onset of missing acknowledgements](downlink-floods.md)
 - [Floods beside a server that is short of CPU time](floods-on-slow-hosts.md)
+- [The search for invalid shares](invalid-shares.md)
 - [Flooding](flooding.md)
 - [Follower mode and freshness by reports](followers.md)
 - [Independent check of the promises](promise-check.md)

@@ -1,6 +1,7 @@
 //! Gathers BLS shares on one statement into a quorum signature.
 
 use crate::Context;
+use rampart_types::crypto::{CheckBudget, InvalidShares};
 use rampart_types::{QuorumSignature, ServerIndex, ServerSet, SignatureShare, Statement};
 
 /// The latest share of each server on one statement. Shares are not checked on arrival.
@@ -8,6 +9,8 @@ use rampart_types::{QuorumSignature, ServerIndex, ServerSet, SignatureShare, Sta
 pub struct ShareCollector {
     senders: ServerSet,
     shares: Vec<(ServerIndex, SignatureShare)>,
+    /// The last failed aggregation, until its search is complete.
+    failure: Option<InvalidShares>,
 }
 
 impl ShareCollector {
@@ -25,33 +28,49 @@ impl ShareCollector {
         self.senders
     }
 
-    /// Returns the quorum signature once `q` valid shares are stored.
+    /// Returns whether [`Self::try_aggregate`] has exhausted its budget, and must be called again.
+    pub fn is_searching(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    /// Returns the quorum signature once `q` valid shares are stored, and the search for invalid ones
+    /// is complete. That search continues within `budget`.
     ///
     /// Invalid shares are removed, and their senders are added to `invalid_signers`, whose shares are
     /// skipped. Each faulty server therefore causes at most one failed aggregation until the caller
     /// clears that set. The caller must do so when a signature is overdue: a sender may have been
-    /// repaired, and a quorum may need its share.
+    /// repaired, and a quorum may need its share. It must not do so during a search, or on a slow
+    /// processor the searches would never end.
     pub fn try_aggregate(
         &mut self,
         context: &Context,
         statement: &Statement,
         invalid_signers: &mut ServerSet,
+        budget: &mut CheckBudget,
     ) -> Option<QuorumSignature> {
         let quorum = context.federation.committee.get_quorum();
-        while (self.senders - *invalid_signers).len() >= quorum {
+        loop {
+            if let Some(failure) = &mut self.failure {
+                let servers = failure.find_servers(budget);
+                self.shares.retain(|(sender, _)| !servers.contains(*sender));
+                self.senders -= servers;
+                *invalid_signers |= servers;
+                self.failure.take_if(|it| it.is_complete())?;
+                tracing::warn!(
+                    ?servers,
+                    "skipping the invalid certificate shares of these servers"
+                );
+            }
+            if (self.senders - *invalid_signers).len() < quorum {
+                return None;
+            }
             let candidates =
                 self.shares.iter().filter(|(sender, _)| !invalid_signers.contains(*sender));
             let shares: Vec<_> = candidates.take(quorum).copied().collect();
             match context.verifier.aggregate_shares(statement, &shares) {
                 Ok(signature) => return Some(signature),
-                Err(error) => {
-                    tracing::warn!(%error, "skipping certificate shares of these servers");
-                    self.shares.retain(|(sender, _)| !error.0.contains(*sender));
-                    self.senders -= *error.0;
-                    *invalid_signers |= *error.0;
-                }
+                Err(failure) => self.failure = Some(failure),
             }
         }
-        None
     }
 }

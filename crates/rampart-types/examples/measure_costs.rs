@@ -45,7 +45,11 @@ fn measure_servers(server_count: usize) -> Result<Arc<Federation>, Box<dyn Error
     print_cost(&label("verify a certificate"), 1, || verifier.verify_quorum(&statement, &quorum));
     coin_shares[7].1 = shares[0].1;
     print_cost(&label("find 1 invalid coin share"), 1, || {
-        verifier.combine_coin(Round(1), &coin_shares)
+        verifier.combine_coin(Round(1), &coin_shares).err().map(InvalidShares::find_all_servers)
+    });
+    shares.iter_mut().step_by(3).for_each(|share| share.1 = coin_shares[0].1);
+    print_cost(&label("find a third of a quorum's shares invalid"), 1, || {
+        verifier.aggregate_shares(&statement, &shares).err().map(InvalidShares::find_all_servers)
     });
     Ok(federation)
 }

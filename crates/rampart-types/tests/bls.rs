@@ -13,8 +13,8 @@ fn collect_coin_shares(test: &TestFederation, indexes: impl IntoIterator<Item = 
     test.collect_shares(indexes, |signer| signer.sign_coin_share(ROUND))
 }
 
-fn name_servers<T>(indexes: impl IntoIterator<Item = u16>) -> Result<T, InvalidShares> {
-    Err(InvalidShares(Box::new(build_set(indexes))))
+fn find_senders<T: std::fmt::Debug>(result: Result<T, InvalidShares>) -> ServerSet {
+    result.unwrap_err().find_all_servers()
 }
 
 /// Returns a point of order 11: an arbitrary curve point times the curve order over 11^2.
@@ -108,7 +108,7 @@ fn small_order_component_never_changes_the_coin() {
         // The component vanishes if the share's Lagrange coefficient is a multiple of its order.
         let result = test.verifier.combine_coin(ROUND, &shares);
         if result != expected {
-            assert_eq!(result, name_servers([2 * index as u16]));
+            assert_eq!(find_senders(result), build_set([2 * index as u16]));
             rejection_count += 1;
         }
     }
@@ -125,7 +125,7 @@ fn invalid_coin_shares_are_named_exactly() {
         for liars in [3..4, 0..10] {
             let mut shares = valid_shares.clone();
             liars.clone().for_each(|index| shares[usize::from(index)].1 = share);
-            assert_eq!(test.verifier.combine_coin(ROUND, &shares), name_servers(liars));
+            assert_eq!(find_senders(test.verifier.combine_coin(ROUND, &shares)), build_set(liars));
         }
     }
 }
@@ -135,7 +135,7 @@ fn swapped_coin_shares_are_named_although_their_sum_is_valid() {
     let test = TestFederation::new(31);
     let mut shares = collect_coin_shares(&test, 0..11);
     (shares[3].1, shares[4].1) = (shares[4].1, shares[3].1);
-    assert_eq!(test.verifier.combine_coin(ROUND, &shares), name_servers([3, 4]));
+    assert_eq!(find_senders(test.verifier.combine_coin(ROUND, &shares)), build_set([3, 4]));
 }
 
 #[test]
@@ -144,9 +144,12 @@ fn invalid_certificate_shares_are_named_exactly() {
     let statement = Statement::Checkpoint(build_checkpoint());
     let mut shares = test.collect_shares(5..26, |signer| signer.sign_statement(&statement));
     add_point(&mut shares[0].1, find_small_order_point());
-    assert_eq!(test.verifier.aggregate_shares(&statement, &shares), name_servers([5]));
+    assert_eq!(find_senders(test.verifier.aggregate_shares(&statement, &shares)), build_set([5]));
     shares[20].1 = test.signers[25].sign_coin_share(ROUND);
-    assert_eq!(test.verifier.aggregate_shares(&statement, &shares), name_servers([5, 25]));
+    assert_eq!(
+        find_senders(test.verifier.aggregate_shares(&statement, &shares)),
+        build_set([5, 25])
+    );
 }
 
 #[test]

@@ -5,6 +5,7 @@ use super::{ConsensusCounters, Dag};
 use crate::Context;
 use crate::protocol::{Commit, Payload, WalContents, WalRecord};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::crypto::CheckBudget;
 use rampart_types::{
     Batch, BatchHeader, CertifiedState, CommitIndex, CommitRules, Epoch, MAX_SERVER_COUNT,
     ResumeState, Round, ServerIndex, Vertex, VertexId,
@@ -141,8 +142,9 @@ impl CommitReplay {
         let (mut committer, mut coins) = (Committer::new(), CoinExchange::default());
         committer.resume_at(index, gc_round, &resume_state);
         let counters = &mut ConsensusCounters::default();
+        let mut budget = CheckBudget::UNLIMITED;
         while let Some(ordered) = committer.pop_commit(&federation, &dag, counters, |round| {
-            coins.find_coin(&self.context, &dag, round)
+            coins.find_coin(&self.context, &dag, round, &mut budget)
         }) {
             let batches = ordered.batches.iter().map(|batch| decode_batch(batch.header));
             let Some(batches) = batches.collect::<Option<Vec<_>>>() else { break };

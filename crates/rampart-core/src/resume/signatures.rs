@@ -4,6 +4,7 @@ use super::exports::Exports;
 use super::files::{Files, Plan, PlanSignature, SignerDisk};
 use crate::{Context, ShareCollector};
 use anyhow::{Context as _, Result};
+use rampart_types::crypto::CheckBudget;
 use rampart_types::{Checkpoint, QuorumSignature, ServerIndex, ServerSet, Statement};
 
 /// The signatures of a plan that has a quorum.
@@ -19,8 +20,9 @@ impl PlanQuorum {
         let checkpoint = plan.get_signed_checkpoint();
         let (mut shares, intact_signers) = read_signatures(files, checkpoint);
         let signers = shares.get_senders();
+        let (statement, mut budget) = (Statement::Checkpoint(checkpoint), CheckBudget::UNLIMITED);
         let signature = shares
-            .try_aggregate(context, &Statement::Checkpoint(checkpoint), &mut ServerSet::default())
+            .try_aggregate(context, &statement, &mut ServerSet::default(), &mut budget)
             .or_else(|| Exports::read(files, context).find_quorum(checkpoint))
             .with_context(|| {
                 let quorum = context.federation.committee.get_quorum();

@@ -122,7 +122,7 @@ fn check_shares(
     let signers: ServerSet = shares.iter().map(|(signer, _)| *signer).collect();
     assert_eq!(signers.len(), shares.len(), "shares must come from distinct servers");
     match shares.iter().find(|(signer, share)| share.0 != bind_signer(tag, *signer)) {
-        Some((signer, _)) => Err(InvalidShares(Box::new(ServerSet::from_iter([*signer])))),
+        Some((signer, _)) => Err(InvalidShares::from_servers(ServerSet::from_iter([*signer]))),
         None => Ok(signers),
     }
 }

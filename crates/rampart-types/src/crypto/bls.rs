@@ -1,14 +1,13 @@
 //! BLS12-381 with signatures in G1, in the IETF proof-of-possession ciphersuite.
 
-use super::{InvalidShares, search::find_invalid_indexes};
+use super::InvalidShares;
 use crate::{
     BlsPublicKey, BlsSignature, COMPRESSED_SHARE_BYTES, ServerIndex, ServerSet, SignatureShare,
 };
 use blst::{
-    BLST_ERROR, MultiPoint,
+    BLST_ERROR,
     min_sig::{PublicKey, SecretKey, Signature},
 };
-use std::ops::Range;
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// The bit in the first byte of a compressed point.
@@ -93,28 +92,9 @@ pub(super) fn decode_each<T>(
             Err(_) => _ = invalid_servers.insert(*server),
         }
     }
-    if invalid_servers.is_empty() { Ok(points) } else { Err(InvalidShares(invalid_servers.into())) }
-}
-
-/// Names at least one of `servers` after the combination of their `signatures` has failed.
-pub(super) fn isolate_invalid_shares(
-    message: &[u8],
-    servers: &[ServerIndex],
-    signatures: &[Signature],
-    keys: &[PublicKey],
-) -> InvalidShares {
-    let mut is_sum_valid = |range: Range<usize>| {
-        let signature = signatures[range.clone()].add().to_signature();
-        verify_signature(&signature, message, &keys[range].add().to_public_key())
-    };
-    let mut indexes = find_invalid_indexes(0..servers.len(), 2, &mut is_sum_valid);
-    if indexes.is_empty() {
-        // Colluding servers can choose errors that cancel in the sums.
-        indexes = find_invalid_indexes(0..servers.len(), usize::MAX, &mut is_sum_valid);
+    if invalid_servers.is_empty() {
+        Ok(points)
+    } else {
+        Err(InvalidShares::from_servers(invalid_servers))
     }
-    if indexes.is_empty() {
-        // The keys themselves are inconsistent, which `verify_genesis_keys` reports.
-        indexes.extend(0..servers.len());
-    }
-    InvalidShares(Box::new(indexes.into_iter().map(|index| servers[index]).collect()))
 }

@@ -10,6 +10,7 @@ pub mod ceremony;
 mod dealer;
 mod ed25519;
 mod genesis_keys;
+mod invalid_shares;
 mod lagrange;
 mod messages;
 mod polynomial;
@@ -23,6 +24,7 @@ pub use account::AccountSigner;
 pub use dealer::deal_federation;
 pub use ed25519::{BackendName, SignatureBackend, UnsupportedBackend, is_strong_key};
 pub use genesis_keys::{GenesisKeyError, verify_genesis_keys};
+pub use invalid_shares::{CheckBudget, InvalidShares};
 pub use secrets::{OperatorSecrets, SECRETS_VERSION, ServerSecrets};
 pub use signer::{MembershipError, ServerSigner};
 pub use verifier::FederationVerifier;
@@ -55,7 +57,7 @@ pub trait Verifier: QuorumVerifier {
     fn find_invalid_events(&self, events: &[&Event]) -> Vec<usize>;
 
     /// Combines exactly `f + 1` unchecked shares of distinct servers and verifies the result.
-    /// On failure, returns a non-empty set of servers whose shares are invalid.
+    /// On failure, returns the search for servers whose shares are invalid.
     fn combine_coin(
         &self,
         certifying_round: Round,
@@ -66,7 +68,7 @@ pub trait Verifier: QuorumVerifier {
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool;
 
     /// Aggregates at least `q` unchecked shares of distinct servers and verifies the result.
-    /// On failure, returns a non-empty set of servers whose shares are invalid.
+    /// On failure, returns the search for servers whose shares are invalid.
     fn aggregate_shares(
         &self,
         statement: &Statement,
@@ -92,11 +94,6 @@ pub trait QuorumVerifier: Send + Sync {
         quorum: &QuorumSignature,
     ) -> Result<(), QuorumError>;
 }
-
-/// Servers whose shares are invalid.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid signature shares from servers {0:?}")]
-pub struct InvalidShares(pub Box<ServerSet>);
 
 /// The reason that a quorum signature is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -166,7 +166,7 @@ impl Verifier for FederationVerifier {
         let keys = bls::decode_each(shares, |sender, _| {
             PublicKey::uncompress(&self.federation.coin_keys.member_keys[sender.as_usize()].0)
         })?;
-        Err(bls::isolate_invalid_shares(&message, &senders, &signatures, &keys))
+        Err(InvalidShares::start_search(message, senders, signatures, keys))
     }
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
@@ -197,7 +197,7 @@ impl Verifier for FederationVerifier {
             return Ok(QuorumSignature { signers, signature: BlsSignature(signature.compress()) });
         }
         let keys = self.select_certificate_keys(senders.iter().copied());
-        Err(bls::isolate_invalid_shares(&message, &senders, &signatures, &keys))
+        Err(InvalidShares::start_search(message, senders, signatures, keys))
     }
 
     fn verify_quorum(

@@ -8,6 +8,7 @@ use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::link::MIN_REPLY_BYTES;
 use crate::protocol::{ConsensusMessage, LedgerRequest};
 use crate::{Context, ShareCollector, Timestamp};
+use rampart_types::crypto::CheckBudget;
 use rampart_types::{
     Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature,
     ServerIndex, ServerSet, SignatureShare, Statement,
@@ -21,6 +22,9 @@ const MAX_AGGREGATOR_COUNT: usize = 12;
 /// The minimum time between two resets of `invalid_signers`. After each one, every faulty server can
 /// cause one more failed verification.
 const SIGNER_RESET_INTERVAL: Duration = Duration::from_secs(5);
+/// The commit timeouts for which a checkpoint waits before such a reset. The search after a reset delays
+/// certificates, so a shorter wait would let each reset cause the next.
+const SIGNER_RESET_TIMEOUT_COUNT: u32 = 2;
 
 /// This server's signature of a checkpoint, on its way to disk and to peers.
 #[derive(Clone, Copy)]
@@ -56,9 +60,11 @@ pub struct Certifier {
     collectors: BTreeMap<CommitIndex, ShareCollector>,
     /// The first aggregate of each peer, which is verified once its commit is executed.
     aggregates: BTreeMap<CommitIndex, BTreeMap<ServerIndex, QuorumSignature>>,
-    /// The senders of an invalid share or aggregate. The set is reset when a certificate is overdue.
+    /// The senders of an invalid share or aggregate. The set is reset when certification stalls.
     invalid_signers: ServerSet,
     next_signer_reset_at: Timestamp,
+    /// Whether the last poll has left shares or aggregates unchecked.
+    has_pending_checks: bool,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
     /// A client's certified checkpoint that the ledger has neither computed nor passed. Any own
@@ -283,29 +289,23 @@ impl Certifier {
         }
     }
 
+    /// Returns whether [`Self::certify_checkpoints`] has work without a further input.
+    pub fn has_pending_checks(&self) -> bool {
+        self.has_pending_checks
+    }
+
     /// Gives the ledger the highest certificate that it can store.
     pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
+        let timeout = view.timing.get_commit_timeout() * SIGNER_RESET_TIMEOUT_COUNT;
         if !self.invalid_signers.is_empty()
-            && self.is_overdue(view)
+            && !self.has_pending_checks
+            && self.has_waited(view, timeout)
             && view.now >= self.next_signer_reset_at
         {
             self.invalid_signers = ServerSet::EMPTY;
             self.next_signer_reset_at = view.now + SIGNER_RESET_INTERVAL;
         }
-        let aggregated = self.executed.iter().rev().find_map(|(index, commit)| {
-            let (context, statement) = (&view.context, Statement::Checkpoint(commit.checkpoint));
-            let aggregates = self.aggregates.remove(index).unwrap_or_default();
-            let quorum =
-                find_valid_aggregate(context, &statement, aggregates, &mut self.invalid_signers)
-                    .or_else(|| {
-                        self.collectors.get_mut(index)?.try_aggregate(
-                            context,
-                            &statement,
-                            &mut self.invalid_signers,
-                        )
-                    })?;
-            Some(CommitCertificate { checkpoint: commit.checkpoint, quorum })
-        });
+        let aggregated = self.find_certificate(&view.context);
         let reached = self
             .highest
             .as_ref()
@@ -318,6 +318,37 @@ impl Certifier {
             self.advance_to(&certificate);
             effects.push(ConsensusOutput::Ledger(LedgerRequest::Certify(Box::new(certificate))));
         }
+    }
+
+    /// Returns the highest certificate that the aggregates and shares give within the budgets of a poll.
+    fn find_certificate(&mut self, context: &Context) -> Option<CommitCertificate> {
+        let Self { executed, collectors, aggregates, invalid_signers, .. } = self;
+        let (mut aggregate_budget, mut share_budget) = (CheckBudget::POLL, CheckBudget::POLL);
+        // The other commits have the same invalid signers, so they wait for the result of one search.
+        let searched_index = collectors.iter().find(|it| it.1.is_searching()).map(|it| *it.0);
+        let certificate = executed.iter().rev().find_map(|(index, commit)| {
+            let statement = Statement::Checkpoint(commit.checkpoint);
+            let aggregate = aggregates.get_mut(index).and_then(|it| {
+                find_valid_aggregate(
+                    context,
+                    &statement,
+                    it,
+                    invalid_signers,
+                    &mut aggregate_budget,
+                )
+            });
+            let may_aggregate =
+                searched_index.is_none_or(|it| it == *index) && !share_budget.is_exhausted();
+            let quorum = aggregate.or_else(|| {
+                let collector = collectors.get_mut(index).filter(|_| may_aggregate)?;
+                collector.try_aggregate(context, &statement, invalid_signers, &mut share_budget)
+            })?;
+            Some(CommitCertificate { checkpoint: commit.checkpoint, quorum })
+        });
+        self.has_pending_checks = searched_index.is_some()
+            || aggregate_budget.is_exhausted()
+            || share_budget.is_exhausted();
+        certificate
     }
 
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
@@ -361,7 +392,11 @@ impl Certifier {
     }
 
     fn is_overdue(&self, view: &View) -> bool {
-        let timeout = view.timing.get_round_duration() * 5 / 2;
+        self.has_waited(view, view.timing.get_round_duration() * 5 / 2)
+    }
+
+    /// Returns whether the oldest uncertified checkpoint has waited for `timeout`.
+    fn has_waited(&self, view: &View, timeout: Duration) -> bool {
         self.get_oldest_execution().is_some_and(|executed_at| executed_at + timeout <= view.now)
     }
 
@@ -376,15 +411,17 @@ impl Certifier {
     }
 }
 
-/// Returns the first of `aggregates` that signs `statement`. The senders of the others are added to
-/// `invalid_signers`, so each faulty server causes at most one failed verification until its reset.
+/// Removes `aggregates` until one signs `statement` or `budget` is exhausted. The senders of the others are
+/// added to `invalid_signers`, so each faulty server causes at most one failed verification until its reset.
 fn find_valid_aggregate(
     context: &Context,
     statement: &Statement,
-    aggregates: BTreeMap<ServerIndex, QuorumSignature>,
+    aggregates: &mut BTreeMap<ServerIndex, QuorumSignature>,
     invalid_signers: &mut ServerSet,
+    budget: &mut CheckBudget,
 ) -> Option<QuorumSignature> {
-    for (sender, quorum) in aggregates {
+    while !budget.is_exhausted() {
+        let (sender, quorum) = aggregates.pop_first()?;
         if invalid_signers.contains(sender) {
             continue;
         }
@@ -393,6 +430,7 @@ fn find_valid_aggregate(
             Err(error) => {
                 tracing::warn!(%sender, %error, "skipping shares and aggregates of this server");
                 invalid_signers.insert(sender);
+                budget.charge_check();
             }
         }
     }

@@ -9,7 +9,7 @@ use crate::Context;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::Dag;
 use crate::protocol::ConsensusMessage;
-use rampart_types::crypto::derive_coin;
+use rampart_types::crypto::{CheckBudget, InvalidShares, derive_coin};
 use rampart_types::{BlsSignature, Coin, Round, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,6 +31,8 @@ pub struct CoinExchange {
     invalid_signers: ServerSet,
     /// The authors of the invalid shares in each round. No share fails verification twice.
     invalid_shares: BTreeMap<Round, ServerSet>,
+    /// The last failed combination with its round, until its search is complete.
+    failure: Option<(Round, InvalidShares)>,
     /// The first unverified signature of each round, with its sender.
     received: BTreeMap<Round, (ServerIndex, BlsSignature)>,
     /// The highest round whose signature arrived before its quorum.
@@ -61,8 +63,14 @@ impl CoinExchange {
     }
 
     /// Returns the coin whose shares are in `round`, at the latest once that round has a quorum,
-    /// which holds `f + 1` valid shares.
-    pub fn find_coin(&mut self, context: &Context, dag: &Dag, round: Round) -> Option<Coin> {
+    /// which holds `f + 1` valid shares. A search for invalid ones that exhausts `budget` continues in the next call.
+    pub fn find_coin(
+        &mut self,
+        context: &Context,
+        dag: &Dag,
+        round: Round,
+        budget: &mut CheckBudget,
+    ) -> Option<Coin> {
         if let Some((sender, signature)) = self.received.remove(&round) {
             if context.verifier.verify_coin(round, &signature) {
                 self.supplied_count += 1;
@@ -79,7 +87,7 @@ impl CoinExchange {
         if has_exchange && is_early && expects_signature && !is_combiner {
             return None;
         }
-        let signature = self.try_combine(context, dag, round)?;
+        let signature = self.try_combine(context, dag, round, budget)?;
         if has_exchange && is_combiner && round >= dag.get_quorum_round() {
             self.combined.push((round, signature));
         }
@@ -101,10 +109,23 @@ impl CoinExchange {
     }
 
     /// Returns the signature of `round` once `f + 1` of its shares are valid.
-    fn try_combine(&mut self, context: &Context, dag: &Dag, round: Round) -> Option<BlsSignature> {
+    fn try_combine(
+        &mut self,
+        context: &Context,
+        dag: &Dag,
+        round: Round,
+        budget: &mut CheckBudget,
+    ) -> Option<BlsSignature> {
         let weak_quorum = context.federation.committee.get_weak_quorum();
         self.invalid_shares.retain(|round, _| *round >= dag.get_floor());
         loop {
+            if let Some((failed_round, failure)) = &mut self.failure {
+                let servers = failure.find_servers(budget);
+                self.invalid_signers |= servers;
+                *self.invalid_shares.entry(*failed_round).or_default() |= servers;
+                self.failure.take_if(|(_, failure)| failure.is_complete())?;
+                tracing::warn!(?servers, "skipping the invalid coin shares of these servers");
+            }
             let invalid_authors = self.invalid_shares.get(&round).copied().unwrap_or_default();
             let authors = dag.get_authors(round) - invalid_authors;
             if (authors - self.invalid_signers).len() < weak_quorum {
@@ -121,11 +142,7 @@ impl CoinExchange {
             let shares: Vec<_> = signers.filter_map(get_share).collect();
             match context.verifier.combine_coin(round, &shares) {
                 Ok(signature) => return Some(signature),
-                Err(error) => {
-                    tracing::warn!(%error, "skipping coin shares of these servers");
-                    self.invalid_signers |= *error.0;
-                    *self.invalid_shares.entry(round).or_default() |= *error.0;
-                }
+                Err(failure) => self.failure = Some((round, failure)),
             }
         }
     }

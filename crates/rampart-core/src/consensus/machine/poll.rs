@@ -4,6 +4,7 @@ use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
 use rampart_types::Round;
+use rampart_types::crypto::CheckBudget;
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
@@ -24,8 +25,9 @@ impl Consensus {
             self.schedule.deadline = self.view.now;
             return;
         }
+        let mut coin_budget = CheckBudget::POLL;
         if !self.recovery.is_suspended() && !self.follower_mode.is_active() {
-            self.order_commits();
+            self.order_commits(&mut coin_budget);
         }
         self.certifier.certify_checkpoints(&self.view, &mut self.effects);
         self.update_follower_mode();
@@ -55,6 +57,9 @@ impl Consensus {
         let is_confirmed = self.freshness.confirm_probes();
         self.report_status(has_advanced || is_confirmed);
         self.schedule_next_poll();
+        if coin_budget.is_exhausted() || self.certifier.has_pending_checks() {
+            self.schedule.deadline = self.view.now;
+        }
     }
 
     /// Returns whether this server may sign a vertex on the DAG as it is.
@@ -80,7 +85,7 @@ impl Consensus {
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
 
-    fn order_commits(&mut self) {
+    fn order_commits(&mut self, coin_budget: &mut CheckBudget) {
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(&self.view, &mut self.mempool, round, author, &batch);
         }
@@ -89,7 +94,7 @@ impl Consensus {
             &federation,
             &self.view.dag,
             &mut self.effects.counters,
-            |round| self.coins.find_coin(&self.view.context, &self.view.dag, round),
+            |round| self.coins.find_coin(&self.view.context, &self.view.dag, round, coin_budget),
         ) {
             self.batches.require_batches(&self.view, &mut self.effects, &commit);
             for batch in &commit.batches {

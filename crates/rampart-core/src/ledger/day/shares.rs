@@ -4,6 +4,7 @@ use crate::ledger::effects::Effects;
 use crate::link::{Backoff, PeerMap};
 use crate::protocol::{LedgerMessage, LedgerReport};
 use crate::{Context, ShareCollector, Timestamp};
+use rampart_types::crypto::CheckBudget;
 use rampart_types::{
     Day, DayCertificate, Digest, ServerIndex, ServerSet, SignatureShare, Statement,
 };
@@ -118,15 +119,18 @@ impl DayShares {
             self.send_own_share(members, false, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
         }
-        if effects.now >= self.retry_at {
+        if effects.now >= self.retry_at && !self.shares.is_searching() {
             self.invalid_signers = ServerSet::EMPTY;
         }
+        let (invalid_signers, mut budget) = (&mut self.invalid_signers, CheckBudget::POLL);
         let quorum =
-            self.shares.try_aggregate(&self.context, &statement, &mut self.invalid_signers);
+            self.shares.try_aggregate(&self.context, &statement, invalid_signers, &mut budget);
         if let Some(quorum) = quorum {
             let certificate = DayCertificate { day: self.day, proof_digest, quorum };
             effects.send_report(LedgerReport::DayCertificate(Some(Box::new(certificate))));
             self.is_certified = true;
+        } else if self.shares.is_searching() {
+            effects.schedule_poll(effects.now);
         } else if effects.check_deadline(self.retry_at) {
             self.send_own_share(members - self.shares.get_senders(), true, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
@@ -183,6 +187,25 @@ mod tests {
         shares.start_day(Day(1), &mut effects);
         receive_shares(&mut shares, &mut effects, &[1, 2], 3);
         assert!(shares.is_certified);
+    }
+
+    #[test]
+    fn the_search_for_invalid_shares_spans_polls_and_retries() {
+        let contexts = create_test_contexts(31, Default::default());
+        let mut shares = DayShares::new(contexts[0].clone(), REQUEST_TIMEOUT, Day(0));
+        let mut effects = Effects::default();
+        let poll_count = (1..20).find(|minute| {
+            for Context { own_index, signer, .. } in &contexts[1..] {
+                let proof_digest = Digest([u8::from(own_index.0 % 3 == 1); 32]);
+                let share = signer.sign_statement(&Statement::DayEnd { day: Day(0), proof_digest });
+                shares.handle_share(*own_index, Day(0), share, false, &mut effects);
+            }
+            (effects.now, effects.deadline) = (Duration::from_secs(60 * minute), Timestamp::MAX);
+            shares.sign_and_collect(Digest([0; 32]), &mut effects);
+            assert!(shares.is_certified || effects.deadline == effects.now);
+            shares.is_certified
+        });
+        assert!(poll_count >= Some(5), "{poll_count:?}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Coins that pass between the servers of a large committee.
 
 use super::*;
-use rampart_types::crypto::derive_coin;
+use rampart_types::crypto::{CheckBudget, derive_coin};
 
 const SERVER_COUNT: usize = 64;
 const WEAK_QUORUM: usize = 22;
@@ -35,7 +35,8 @@ fn insert_and_find_coin(
 ) -> Option<Coin> {
     let Consensus { view, coins, .. } = server;
     vertices.iter().for_each(|vertex| _ = view.dag.insert(vertex.clone(), &[]));
-    coins.find_coin(&view.context, &view.dag, round)
+    let mut budget = CheckBudget::UNLIMITED;
+    coins.find_coin(&view.context, &view.dag, round, &mut budget)
 }
 
 #[test]

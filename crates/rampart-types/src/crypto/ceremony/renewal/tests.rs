@@ -210,12 +210,12 @@ fn a_member_that_makes_its_own_share_zero_gets_no_honest_share_rejected() {
     for share in [zero_share, shares[5].1] {
         match verifier.combine_coin(Round(1), &[shares[0], (MEMBER, share), shares[1]]) {
             Ok(result) => assert_eq!(result, coin),
-            Err(error) => assert_eq!(*error.0, [MEMBER].into_iter().collect()),
+            Err(error) => assert_eq!(error.find_all_servers(), [MEMBER].into_iter().collect()),
         }
     }
     // Beside another liar's invalid share.
     let shares = [shares[0], (MEMBER, zero_share), (ServerIndex(2), shares[5].1)];
-    let invalid = verifier.combine_coin(Round(1), &shares).unwrap_err().0;
+    let invalid = verifier.combine_coin(Round(1), &shares).unwrap_err().find_all_servers();
     assert!(invalid.contains(ServerIndex(2)) && !invalid.contains(ServerIndex(0)), "{invalid:?}");
 }
 
