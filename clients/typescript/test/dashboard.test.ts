@@ -65,7 +65,7 @@ test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, a
   await page.getByText("Disconnected: 3").waitFor();
   await page.getByText("3 of 4 present").waitFor();
   assert.equal(await page.locator("#members-detail").innerText(), "further failures tolerated: 0\nno open proposal");
-  assert.match(await page.locator("#disk").innerText(), /^[\d.]+ GB of [\d.]+ GB$/);
+  assert.match(await page.locator("#disk").innerText(), /^[1-9][\d.]* [kM]?B of [1-9][\d.]* [GT]B$/);
   cluster.sendSignal(2, "SIGKILL");
   await page.locator("#state.no_quorum").waitFor();
   await page.locator("#causes", { hasText: /too_few_peers for [1-9]\d* s: .* unreachable servers: 2, 3/ }).waitFor();

@@ -2,8 +2,13 @@
 
 import { formatNumber, getElement, setText } from "./dom.js";
 
-const formatBytes = (bytes) => `${(bytes / 1e9).toFixed(bytes < 1e9 ? 3 : 1)} GB`;
+const BYTE_UNITS = [["TB", 1e12], ["GB", 1e9], ["MB", 1e6], ["kB", 1e3]];
 const joinLines = (lines) => lines.filter(Boolean).join("\n");
+
+function formatBytes(byteCount) {
+  const [unit, unitBytes] = BYTE_UNITS.find(([, unitBytes]) => byteCount >= unitBytes) ?? [];
+  return unit ? `${(byteCount / unitBytes).toFixed(1)} ${unit}` : `${byteCount} B`;
+}
 
 export function renderMembers({ member_count: memberCount, configuration_number: number, membership }) {
   const { absent_member_count: absentCount, fault_margin: margin, upgraded_member_count: upgradedCount, open_proposal_count: proposalCount } = membership;
@@ -27,10 +32,11 @@ export function renderDisk({ disk, history, storage }) {
     storage.max_bytes === null ? "archive" : `prunable ${formatBytes(storage.prunable_bytes)}`,
     ...(disk ? [`${formatBytes(disk.free_bytes)} free on the file system`] : []),
   ];
+  const sealing = history.sealed_position > 0 ? `sealed up to ${formatNumber(history.sealed_position)}` : "no sealed segment";
   const lines = [
     parts.join(" · "),
     dayCount !== null && `days until full: ${formatNumber(dayCount)}`,
-    `full entries from position ${formatNumber(history.first_indexed_position)} · sealed up to ${formatNumber(history.sealed_position)}`,
+    `full entries from position ${formatNumber(history.first_indexed_position)} · ${sealing}`,
     storage.pruning_wait && `pruning waits: ${storage.pruning_wait}`,
     storage.missing_shard_count > 0 && `shards to restore: ${formatNumber(storage.missing_shard_count)}`,
   ];
