@@ -171,3 +171,4 @@ Both runs of 1,000 servers failed checks: 8 with the new code and 11 with 0.3.0,
 - **The suspected regression is none.** On the same hosts, 0.3.0 is slower at both sizes. Its published figures came from faster hosts.
 - **`bad-shares` alone causes the miss.** The guess that the floods do was wrong.
 - Without liars, one host that lost 56 to 63% of its CPU time probably sets the latency to the last server.
+- **The runs of 1,000 servers had a wrong set-up.** A host's cap stayed at 400 Mbit/s, which is 80 for each server instead of 200, and 15% of all bytes were retransmitted. The second and fourth results probably had the same cap.
