@@ -12,15 +12,22 @@ pub mod chain;
 pub mod compact_vertex;
 pub mod control_record;
 pub mod data_directory;
+pub mod dealing;
+pub mod entry_query;
 pub mod evidence;
 pub mod export_segment;
 pub mod fragment_set;
+pub mod history_session;
 pub mod http1_request;
 pub mod old_directory;
 pub mod order_proof;
 pub mod peer_message;
 pub mod peer_session;
 pub mod receipt;
+pub mod resume_file;
+pub mod s3_reply;
+pub mod sealed_object;
+pub mod setting;
 pub mod stored_record;
 pub mod sync_reply;
 mod vectors;
@@ -65,15 +72,22 @@ pub const TARGETS: &[Target] = list_targets!(
     compact_vertex,
     control_record,
     data_directory,
+    dealing,
+    entry_query,
     evidence,
     export_segment,
     fragment_set,
+    history_session,
     http1_request,
     old_directory,
     order_proof,
     peer_message,
     peer_session,
     receipt,
+    resume_file,
+    s3_reply,
+    sealed_object,
+    setting,
     stored_record,
     sync_reply
 );

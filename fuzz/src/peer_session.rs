@@ -8,8 +8,8 @@ use rampart_testbed::simulator::{CrashKind, ROUND_INTERVAL, Scenario, Simulation
 use rampart_types::{Committee, ServerIndex, Vertex, VertexBody, encode};
 use std::{collections::BTreeSet, sync::Arc};
 
-const JOINER: ServerIndex = ServerIndex(2);
-const LIAR: ServerIndex = ServerIndex(3);
+pub(crate) const JOINER: ServerIndex = ServerIndex(2);
+pub(crate) const LIAR: ServerIndex = ServerIndex(3);
 const MAX_MESSAGE_COUNT: usize = 32;
 
 /// Returns a federation in which the joiner has just returned from its second absence.
@@ -29,13 +29,18 @@ fn start_simulation(is_recording: bool) -> Simulation {
     simulation
 }
 
-pub fn check_input(mut input: &[u8]) -> bool {
+pub fn check_input(input: &[u8]) -> bool {
+    run_session(input, || start_simulation(false))
+}
+
+/// Sends the messages in `input` from the liar to all honest servers of a new simulation.
+pub(crate) fn run_session(mut input: &[u8], start_simulation: fn() -> Simulation) -> bool {
     let messages = std::iter::from_fn(|| Message::deserialize(&mut input).ok());
     let messages: Vec<_> = messages.take(MAX_MESSAGE_COUNT).collect();
     if messages.is_empty() {
         return false;
     }
-    let mut simulation = start_simulation(false);
+    let mut simulation = start_simulation();
     let recipients = simulation.get_scenario().get_honest_set();
     for mut message in messages {
         if let Message::Consensus(ConsensusMessage::Vertex(vertex)) = &mut message

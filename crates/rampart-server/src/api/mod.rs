@@ -41,6 +41,8 @@ mod sync;
 mod transport;
 
 pub use limits::MIN_DESCRIPTOR_COUNT;
+#[doc(hidden)]
+pub use pages::parse_page_filter;
 pub(crate) use pages::read_page;
 pub use transport::{ApiListeners, bind_unix_listener, build_stream_runtime};
 #[doc(hidden)]

@@ -33,6 +33,12 @@ const MAX_SEARCH_COST: usize = 2 * MAX_PAGE_ENTRY_COUNT as usize;
 /// The proof of an isolated entry reads and hashes its 63 neighbours.
 const PROOF_COST: usize = 64;
 
+/// Returns the filter of a valid request for a page. It is public for the fuzz target.
+pub fn parse_page_filter(uri: http::Uri, log_size: Position) -> Result<EntryFilter, ErrorReply> {
+    let request = PageRequest::parse(&RequestHead::new(http::Method::GET, uri), log_size)?;
+    Ok(request.filter)
+}
+
 /// A valid request for a page.
 #[derive(Clone)]
 struct PageRequest {

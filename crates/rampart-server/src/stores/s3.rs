@@ -10,7 +10,7 @@ use reqwest::{StatusCode, Url, header::RANGE};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
 use std::io::{self, ErrorKind, Read, Seek, Write};
 use std::time::{Duration, Instant};
-use std::{fs::File, ops::Range, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, fs::File, ops::Range, path::PathBuf, sync::Arc};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request may take this long, and the time of its bytes at [`MIN_BYTES_PER_SECOND`].
@@ -22,6 +22,8 @@ const FAILURE_DURATION: Duration = Duration::from_secs(1);
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The limit on one page of a listing, which has up to 1,000 keys.
 const MAX_LISTING_BYTES: u64 = 8 << 20;
+/// A page has up to 1,000 names.
+const MAX_LISTING_PAGE_COUNT: usize = 10_000;
 const MAX_ERROR_BYTES: u64 = 16 << 10;
 /// Most providers accept it, and the others name theirs in their error.
 const DEFAULT_REGION: &str = "us-east-1";
@@ -216,7 +218,8 @@ impl ObjectStore for S3Store {
         let mut action = self.bucket.list_objects_v2(credentials.as_ref());
         action.with_prefix(self.format_key(prefix));
         action.with_delimiter("/");
-        loop {
+        let mut tokens = BTreeSet::new();
+        while tokens.len() < MAX_LISTING_PAGE_COUNT {
             let response =
                 self.send_request(self.client.get(action.sign(SIGNATURE_LIFETIME)), 0)?;
             let body = read_body(response, MAX_LISTING_BYTES)?;
@@ -227,10 +230,14 @@ impl ObjectStore for S3Store {
             // Some tools create an object for a prefix itself.
             names.extend(keys.filter(|name| !name.is_empty()).map(str::to_owned));
             match page.next_continuation_token {
-                Some(token) => action.with_continuation_token(token),
+                Some(token) if tokens.insert(token.clone()) => {
+                    action.with_continuation_token(token)
+                }
+                Some(_) => break,
                 None => return Ok(names),
             }
         }
+        Err(io::Error::other("the listing does not end; check endpoint"))
     }
 }
 
