@@ -54,9 +54,6 @@ impl Simulation {
         targets: &[ErasureTarget],
         key_count: usize,
     ) {
-        if key_count > 1 {
-            self.checker.observe_order(targets);
-        }
         for signer in (0..key_count).map(create_policy_signer) {
             let header = EventHeader {
                 account: signer.get_account_key(),
@@ -113,11 +110,8 @@ impl Simulation {
 
     /// Ignores `archived-*` files, which a server only reports.
     fn find_body_copies(&self, server: ServerIndex, entries: &[&Entry]) -> Option<String> {
-        let events: Vec<_> = entries
-            .iter()
-            .filter_map(|it| it.get_event())
-            .filter(|it| it.get_body_length() > 0)
-            .collect();
+        let events: Vec<_> =
+            entries.iter().filter_map(|it| it.get_event()).filter(|it| !it.is_stub()).collect();
         let disk = self.get_disk(server);
         let has_body = |(name, length): &(String, u64)| {
             let bytes =

@@ -2,7 +2,7 @@
 //! freshness claims are true (R5, Z5).
 
 use super::Violation;
-use rampart_types::{Checkpoint, CommitIndex, Epoch, ServerIndex, ServerSet};
+use rampart_types::{Checkpoint, CommitIndex, Epoch, Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
 struct SignedCheckpoint {
@@ -31,6 +31,11 @@ impl AgreementChecker {
     pub fn get_certifiable_index(&self, time: Duration) -> CommitIndex {
         let count = self.certifiable_indexes.partition_point(|(since, _)| *since < time);
         self.certifiable_indexes[..count].last().map_or(CommitIndex(0), |(_, index)| *index)
+    }
+
+    /// Returns the size of the longest certifiable log.
+    pub fn get_certifiable_size(&self) -> Position {
+        self.certifiable_checkpoints.values().map(|it| it.log_size).max().unwrap_or_default()
     }
 
     /// Records a share that an honest server has sent. The liars need `required_share_count` of them.

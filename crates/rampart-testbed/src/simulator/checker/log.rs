@@ -77,9 +77,12 @@ impl LogChecker {
 
     /// Compares `entry` with the known entry at its position, or checks it as the next one.
     pub fn observe_entry(&mut self, entry: &Entry) -> Result<(), String> {
-        if let Some(known) = self.entries.get((entry.position - 1).0 as usize) {
-            let is_equal = known == entry || self.orders.is_ordered_stub(known, entry);
-            return require(is_equal, || format!("{entry:?}; others served {known:?}"));
+        let index = (entry.position - 1).0 as usize;
+        if index < self.entries.len() {
+            let is_known = self.is_known_entry(entry);
+            return require(is_known, || {
+                format!("{entry:?}; others served {:?}", self.entries[index])
+            });
         }
         require(entry.day == self.day, || format!("day is {}; expected {}", entry.day, self.day))?;
         if let Some(position) = self.positions.insert(entry.get_id(), entry.position) {
@@ -99,7 +102,19 @@ impl LogChecker {
         self.entries.push(entry.clone());
         self.frontier.push(entry.compute_leaf_hash());
         self.prefixes.push((self.frontier.compute_root(), self.day));
-        Ok(())
+        match self.orders.find_unexplained_stub(entry.position) {
+            Some(target) => {
+                Err(format!("a server has a stub for {target:?} without an approved order"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns whether the log has `entry`, or it is the stub of an entry that an approved order names.
+    pub fn is_known_entry(&mut self, entry: &Entry) -> bool {
+        let log_size = Position(self.entries.len() as u64);
+        let known = self.entries.get((entry.position - 1).0 as usize);
+        known.is_some_and(|known| known == entry || self.orders.check_stub(known, entry, log_size))
     }
 
     /// Checks that `checkpoint` describes a prefix of the log.

@@ -328,15 +328,10 @@ impl Checker {
         })
     }
 
-    /// Returns whether servers have served `entry`, or it is the stub of such an entry that an order names.
-    pub(super) fn is_served_entry(&self, entry: &Entry) -> bool {
-        let known = self.log.entries.get((entry.position - 1).0 as usize);
-        known.is_some_and(|known| known == entry || self.log.orders.is_ordered_stub(known, entry))
-    }
-
-    /// Allows stubs for `targets`, which enough policy keys have signed.
-    pub(super) fn observe_order(&mut self, targets: &[rampart_types::ErasureTarget]) {
-        self.log.orders.signed_targets.extend(targets);
+    /// Returns whether servers have served `entry`, or it is the stub of such an entry that an approved order names.
+    pub(super) fn is_served_entry(&mut self, entry: &Entry) -> bool {
+        self.log.orders.certifiable_size = self.agreement.get_certifiable_size();
+        self.log.is_known_entry(entry)
     }
 
     /// Checks that the `peers` that `server` bans, or excludes as equivocators, are faulty (S3).
@@ -431,6 +426,7 @@ impl Checker {
         checkpoint: &Checkpoint,
     ) -> Result<(), Violation> {
         let reject = |position, reason| Violation::WrongEntry { server, position, reason };
+        self.log.orders.certifiable_size = self.agreement.get_certifiable_size();
         for entry in entries {
             size = size + 1;
             if entry.position != size {
