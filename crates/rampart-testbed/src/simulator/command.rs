@@ -6,7 +6,7 @@ use rampart_types::{Committee, MAX_SERVER_COUNT};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{cell::Cell, ops::Range, time::Instant};
+use std::{cell::Cell, ops::Range, time::Duration, time::Instant};
 
 thread_local! {
     /// The seed that this thread runs, for the panic message.
@@ -40,8 +40,11 @@ pub struct SimulateArguments {
     /// Draws an erasure policy, and adds orders to the load.
     #[arg(long)]
     orders: bool,
-    /// Keeps the rules of an upgraded federation. Otherwise half of the seeds draw those of a new one,
-    /// some of them with small segments or pruning.
+    /// Ends the faults with random attempts of a resume.
+    #[arg(long, conflicts_with = "sustained")]
+    resumes: bool,
+    /// Keeps the rules of an upgraded federation, and draws no feature. Otherwise half of the seeds draw
+    /// the rules of a new one, and without an option that selects a feature, each seed draws its own.
     #[arg(long)]
     upgraded: bool,
     /// Add, remove and replace members and rotate keys during each run
@@ -59,6 +62,43 @@ pub struct SimulateArguments {
     /// Adds a defect to the simulated servers, which some seeds must detect.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
+}
+
+impl SimulateArguments {
+    fn draw_scenario(&self, seed: u64) -> Scenario {
+        type Modifier = (bool, fn(Scenario) -> Scenario);
+        let selects_storage =
+            self.upgraded || self.small_segments || self.pruning || self.sustained;
+        let selects_feature = self.switches
+            || self.member_changes
+            || self.control_events
+            || self.orders
+            || self.resumes;
+        let modifiers: [Modifier; 9] = [
+            (self.small_segments, Scenario::with_small_segments),
+            (self.pruning, Scenario::with_pruning),
+            (!selects_storage && selects_feature, Scenario::with_drawn_storage),
+            (!selects_storage && !selects_feature, Scenario::with_drawn_features),
+            (self.switches, Scenario::with_switches),
+            (self.member_changes, Scenario::with_member_changes),
+            (self.control_events, Scenario::with_control_events),
+            (self.orders, Scenario::with_orders),
+            (self.resumes, Scenario::with_resumes),
+        ];
+        let draw = if self.sustained { Scenario::draw_sustained } else { Scenario::draw };
+        let scenario = Scenario { planted_bug: self.planted_bug, ..draw(seed, self.servers) };
+        let selected = modifiers.into_iter().filter(|(is_selected, _)| *is_selected);
+        selected.fold(scenario, |scenario, (_, modify)| modify(scenario))
+    }
+}
+
+/// A run that kept every promise.
+struct PassedRun {
+    seed: u64,
+    server_count: usize,
+    features: Vec<&'static str>,
+    elapsed: Duration,
+    summary: RunSummary,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -92,42 +132,23 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
     let progress = indicatif::ProgressBar::new(arguments.seeds.end - arguments.seeds.start);
     let run_seed = |seed| {
         CURRENT_SEED.set(Some(seed));
-        let draw = if arguments.sustained { Scenario::draw_sustained } else { Scenario::draw };
-        let mut scenario = draw(seed, arguments.servers);
-        if arguments.small_segments {
-            scenario = scenario.with_small_segments();
-        }
-        if arguments.pruning {
-            scenario = scenario.with_pruning();
-        }
-        if !(arguments.upgraded
-            || arguments.small_segments
-            || arguments.pruning
-            || arguments.sustained)
-        {
-            scenario = scenario.with_drawn_storage();
-        }
-        if arguments.switches {
-            scenario = scenario.with_switches();
-        }
-        if arguments.member_changes {
-            scenario = scenario.with_member_changes();
-        }
-        if arguments.control_events {
-            scenario = scenario.with_control_events();
-        }
-        if arguments.orders {
-            scenario = scenario.with_orders();
-        }
-        scenario.planted_bug = arguments.planted_bug;
+        let scenario = arguments.draw_scenario(seed);
         tracing::info!("{scenario:#?}");
-        let server_count = scenario.committee.get_size();
+        let (server_count, mut features) =
+            (scenario.committee.get_size(), scenario.list_features());
+        let run_started_at = Instant::now();
         let result = run_scenario(scenario).inspect_err(|violation| {
             failure_count.fetch_add(1, Ordering::Relaxed);
-            progress.suspend(|| println!("seed {seed} ({server_count} servers): {violation}"));
+            progress.suspend(|| {
+                println!("seed {seed} ({server_count} servers, {features:?}): {violation}")
+            });
         });
         progress.inc(1);
-        Some((seed, server_count, result.ok()?))
+        let summary = result.ok()?;
+        features.extend((summary.follower_entry_count > 0).then_some("followers"));
+        features
+            .extend((summary.checkpoint.commit_index.get_epoch().0 > 0).then_some("later epoch"));
+        Some(PassedRun { seed, server_count, features, elapsed: run_started_at.elapsed(), summary })
     };
     let seeds = arguments.seeds.clone();
     let seeds =
@@ -141,30 +162,38 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Prints totals over the passed runs, each given with its seed and committee size.
-fn print_totals(runs: &[(u64, usize, RunSummary)]) {
+/// Prints totals over the passed runs.
+fn print_totals(runs: &[PassedRun]) {
     let mut run_counts = BTreeMap::<usize, usize>::new();
-    for (_, server_count, _) in runs {
-        *run_counts.entry(*server_count).or_default() += 1;
+    let mut feature_counts = BTreeMap::<&str, usize>::new();
+    for run in runs {
+        *run_counts.entry(run.server_count).or_default() += 1;
+        run.features.iter().for_each(|name| *feature_counts.entry(name).or_default() += 1);
     }
-    let sum =
-        |get_value: fn(&RunSummary) -> u64| runs.iter().map(|run| get_value(&run.2)).sum::<u64>();
+    let sum = |get_value: fn(&RunSummary) -> u64| {
+        runs.iter().map(|run| get_value(&run.summary)).sum::<u64>()
+    };
     println!("runs by committee size: {run_counts:?}");
+    println!("runs by feature: {feature_counts:?}");
     println!(
         "{} actions, {} rounds, {} commits, {} entries, {} days, {} changes",
         sum(|run| run.action_count),
         sum(|run| run.round.0),
-        sum(|run| run.checkpoint.commit_index.0),
+        sum(|run| run.checkpoint.commit_index.0
+            - run.checkpoint.commit_index.get_epoch().get_start_index().0),
         sum(|run| run.checkpoint.log_size.0),
         sum(|run| run.checkpoint.day.0.into()),
         sum(|run| run.configuration_number.0.into()),
     );
-    if let Some((seed, _, run)) =
-        runs.iter().max_by_key(|(seed, _, run)| (run.convergence_duration, seed))
+    if let Some(PassedRun { seed, summary, .. }) =
+        runs.iter().max_by_key(|run| (run.summary.convergence_duration, run.seed))
     {
-        println!(
-            "slowest convergence: {:.1?} of simulated time, seed {seed}",
-            run.convergence_duration
-        );
+        let duration = summary.convergence_duration;
+        println!("slowest convergence: {duration:.1?} of simulated time, seed {seed}");
+    }
+    if let Some(PassedRun { seed, elapsed, features, .. }) =
+        runs.iter().max_by_key(|run| run.elapsed)
+    {
+        println!("longest run: {elapsed:.1?} of real time, seed {seed} with {features:?}");
     }
 }

@@ -8,8 +8,8 @@ use rampart_core::ledger::control::ControlState;
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::crypto::{AccountSigner, OperatorSecrets, verify_events};
 use rampart_types::{
-    AccountKey, Action, Announcement, EventHeader, EventKind, MemberId, Nonce, ParameterValue,
-    Record, RequestAction, encode,
+    AccountKey, Action, Announcement, EventHeader, EventKind, MAX_PROTOCOL_VERSION, MemberId,
+    Nonce, ParameterValue, Record, RequestAction, encode,
 };
 use rand::{RngExt, seq::IndexedRandom, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -108,7 +108,11 @@ impl Simulation {
                 (signer.get_account_key(), Some(signer))
             }
         };
-        let body = load.draw_body(state, MemberId(account.0), index < members.len());
+        let body = if self.scenario.has_version_proposals && load.random.random_bool(0.05) {
+            encode(&Record::Propose(vec![Action::SetProtocolVersion(MAX_PROTOCOL_VERSION + 1)]))
+        } else {
+            load.draw_body(state, MemberId(account.0), index < members.len())
+        };
         let nonce = Nonce(load.random.random());
         let server = self.scenario.get_honest_set().iter().choose(&mut load.random);
         let mean_gap = Duration::from_secs_f64(1.0 / self.scenario.control_events_per_second);

@@ -1,7 +1,7 @@
 //! The liveness check: once faults end, a quorum must save every admitted event and end a day.
 
 use super::checker::Violation;
-use super::{Scenario, Simulation, SlowServers, workload::Obligation};
+use super::{Operators, Scenario, Simulation, SlowServers, workload::Obligation};
 use rampart_core::consensus::ConsensusCounters;
 use rampart_types::{Checkpoint, CommitIndex, Day, Position, Round, ServerIndex, ServerSet};
 use std::{fmt::Write, time::Duration};
@@ -23,8 +23,6 @@ pub struct RunSummary {
     /// The time from the end of the faults until the run converged.
     pub convergence_duration: Duration,
     pub action_count: u64,
-    /// The times that the convergence check has read the servers' disks.
-    pub disk_scan_count: u64,
     /// The times that the honest processes which still run have become followers.
     pub follower_entry_count: u64,
     pub round: Round,
@@ -51,6 +49,10 @@ pub fn run_scenario(scenario: Scenario) -> Result<RunSummary, Violation> {
     }
     slow_servers.iter().for_each(|slow| simulation.slow_down_links(slow));
     simulation.run_for(fault_duration)?;
+    if simulation.scenario.has_resumes {
+        simulation.heal_faults()?;
+        return Operators::new(simulation).run_random_attempts();
+    }
     if let Some(slow) = &slow_servers {
         simulation.heal_faults()?;
         simulation.slow_down_links(slow);
@@ -66,6 +68,11 @@ impl Simulation {
     pub fn converge(&mut self) -> Result<RunSummary, Violation> {
         self.heal_faults()?;
         self.wait_for_goal(ServerSet::EMPTY, Duration::ZERO)
+    }
+
+    /// Returns the times that the convergence check has read the servers' disks.
+    pub fn get_disk_scan_count(&self) -> u64 {
+        self.disk_scan_count
     }
 
     fn slow_down_links(&mut self, slow: &SlowServers) {
@@ -93,31 +100,22 @@ impl Simulation {
             self.scenario.get_honest_set() - self.scenario.stopped_servers - slow_servers;
         let segment_count = self.list_segments().len() as u64;
         let sealed_size = self.checker.get_control_state().get_seals().get_sealed_size();
-        let (mut sealed_count, mut sealed_at) = (self.get_sealed_count(), healed_at);
         let mut unprobed_servers = running_servers;
         let step = self.scenario.consensus_config.round_interval;
-        let timeout = step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT;
+        let deadline = healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT;
         let (mut first_scan_at, mut next_scan_at) = (None, healed_at);
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
-            // Each seal needs a commit after the previous one, and without any allowance for twins
-            // a round can take 60 intervals. Only then does each seal have its own timeout.
-            if self.scenario.consensus_config.twin_limit_percent == 0
-                && sealed_count < segment_count.min(self.get_sealed_count())
-            {
-                (sealed_count, sealed_at) = (self.get_sealed_count(), self.get_time());
-            }
             let now = self.get_time();
             let unmet_goal = self.find_unmet_goal(servers, unprobed_servers & servers, &mut goal);
             if let Some(unmet_goal) = unmet_goal {
-                if now > healed_at + timeout {
+                if now > deadline {
                     return Err(self.build_stall(unmet_goal));
                 }
             } else if now >= next_scan_at {
                 self.disk_scan_count += 1;
                 let mut unmet_goal = self.find_corrupt_log(servers)?;
-                let deadline = if unmet_goal.is_some() { healed_at } else { sealed_at } + timeout;
                 unmet_goal = unmet_goal.or_else(|| self.find_unmet_erasure(servers));
                 unmet_goal =
                     unmet_goal.or_else(|| self.find_unsealed_segment(servers, segment_count));
@@ -143,7 +141,6 @@ impl Simulation {
             duration: self.get_time(),
             convergence_duration: self.get_time() - healed_at,
             action_count: self.action_count,
-            disk_scan_count: self.disk_scan_count,
             configuration_number: self.checker.get_control_state().get_configuration().number,
             follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),

@@ -85,11 +85,12 @@ impl Simulation {
             keys: self.keys.clone(),
             server,
             own_events: self.checker.own_events.clone(),
+            // The candidates of random control events have no servers, so their changes must abort.
             corrupt_dealing_bytes: self
                 .scenario
                 .member_changes
                 .as_ref()
-                .map_or(0, |it| it.count_corrupt_bytes(server)),
+                .map_or(usize::MAX, |it| it.count_corrupt_bytes(server)),
         })
     }
 

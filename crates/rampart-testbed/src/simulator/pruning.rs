@@ -35,14 +35,19 @@ impl Scenario {
         let random = &mut create_random(!self.seed, 26);
         let variant = choose(random, &[0, 0, 0, 0, 1, 1, 2, 3]);
         if variant > 0 {
-            self.parameters.drop_rejected_bodies = true;
-            self.parameters.registration_step = Some(choose(random, &[2, 65_536]));
+            self = self.with_content_rules(random);
         }
         match variant {
             2 => self.with_small_segments(),
             3 if self.committee.get_size() <= MAX_DRAWN_PRUNING_SERVER_COUNT => self.with_pruning(),
             _ => self,
         }
+    }
+
+    pub(super) fn with_content_rules(mut self, random: &mut rand_chacha::ChaCha8Rng) -> Self {
+        self.parameters.drop_rejected_bodies = true;
+        self.parameters.registration_step = Some(choose(random, &[2, 65_536]));
+        self
     }
 
     pub(super) fn has_pruning(&self) -> bool {

@@ -144,6 +144,10 @@ pub struct Scenario {
     pub load: Load,
     /// See [`Self::with_control_events`].
     pub control_events_per_second: f64,
+    /// Whether some of those events propose a protocol version that no server implements (M12).
+    pub has_version_proposals: bool,
+    /// See [`Self::with_resumes`].
+    pub has_resumes: bool,
     /// See [`Self::with_orders`].
     pub orders_per_second: f64,
     /// See [`Self::with_switches`].
@@ -239,6 +243,8 @@ impl Scenario {
                 burst_factor: 1.0,
             },
             control_events_per_second: 0.0,
+            has_version_proposals: false,
+            has_resumes: false,
             orders_per_second: 0.0,
             switch_count: 0,
             member_changes: None,

@@ -46,3 +46,9 @@ fn control_load_reaches_every_stage_and_verdict() {
         ["aborted", "active", "dormant", "pending", "queued", "unauthorized", "void", "voting"];
     assert_eq!(observations, expected.into());
 }
+
+/// Orders give the servers real keys, with which they deal a coin for a candidate that has no server.
+#[test]
+fn a_change_with_a_candidate_of_the_control_load_aborts() {
+    run_scenario(Scenario::draw(4_000_050_851, None).with_drawn_features()).unwrap();
+}

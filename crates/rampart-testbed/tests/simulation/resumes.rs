@@ -2,232 +2,17 @@
 
 use crate::{pruning, support::*};
 use rampart_core::protocol::{ConsensusMessage, Message};
-use rampart_core::resume::{PlanRefusal, ResumeOptions, ResumeStep};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
-    CrashKind, LinkEffect, LinkRule, MemberChanges, ResumeFiles, Scenario, Simulation, StepCrash,
+    LinkEffect, LinkRule, MemberChanges, Operators, ResumeFiles, Scenario, Simulation,
 };
 use rampart_types::{Checkpoint, Committee, Epoch, Round, ServerIndex, ServerSet};
-use rand::seq::{IteratorRandom, SliceRandom};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::RngExt;
 use rayon::prelude::*;
 use std::{collections::BTreeSet, time::Duration};
 
-const STEPS: [ResumeStep; 4] =
-    [ResumeStep::Export, ResumeStep::Plan, ResumeStep::Sign, ResumeStep::Finish];
-
-/// The operators of a simulation. Its checkers find a twin, a fork and a void receipt.
-struct Operators {
-    simulation: Simulation,
-    random: ChaCha8Rng,
-    servers: ServerSet,
-    /// The servers that may lose their disks.
-    unreliable_servers: ServerSet,
-    attempts: Vec<ResumeFiles>,
-    history: Vec<String>,
-}
-
-impl Operators {
-    fn start(scenario: Scenario) -> TestResult<Self> {
-        let (seed, servers) = (scenario.seed, scenario.committee.to_set());
-        Ok(Self {
-            simulation: start_simulation(scenario)?,
-            random: ChaCha8Rng::seed_from_u64(seed),
-            servers,
-            unreliable_servers: ServerSet::EMPTY,
-            attempts: Vec::new(),
-            history: vec![format!("seed {seed}")],
-        })
-    }
-
-    /// Returns up to `count` servers in a random order.
-    fn draw_servers(&mut self, count: usize) -> Vec<ServerIndex> {
-        let mut servers = self.servers.iter().sample(&mut self.random, count);
-        servers.shuffle(&mut self.random);
-        servers
-    }
-
-    fn stop_servers(&mut self) {
-        self.servers.iter().for_each(|it| self.simulation.crash_server(it, CrashKind::PowerLoss));
-    }
-
-    fn run_servers(&mut self, servers: ServerSet, duration: Duration) -> TestResult {
-        servers.iter().try_for_each(|server| self.simulation.start_server(server))?;
-        self.simulation.run_for(duration)?;
-        let states: Vec<_> = (servers.iter())
-            .map(|it| (it.0, self.find_head(it).map(|it| (it.commit_index.0, it.log_size.0))))
-            .collect();
-        self.history.push(format!("run for {duration:?}: {states:?}"));
-        Ok(())
-    }
-
-    fn find_head(&self, server: ServerIndex) -> Option<Checkpoint> {
-        self.simulation.get_view(server)?.served
-    }
-
-    /// Runs a step of the attempt with index `attempt`, and returns its checkpoint. The operator
-    /// overrides a refusal if `accepts_reason` holds for all its reasons, and a liar always does.
-    fn run_step(
-        &mut self,
-        (server, step, attempt): (ServerIndex, ResumeStep, usize),
-        crash: Option<StepCrash>,
-        accepts_reason: fn(&String) -> bool,
-    ) -> TestResult<Option<Checkpoint>> {
-        let is_liar = self.simulation.get_scenario().liars.contains_key(&server);
-        let (simulation, files) = (&mut self.simulation, &self.attempts[attempt]);
-        let mut options = ResumeOptions::default();
-        if let ResumeStep::Follow(_) = step {
-            simulation.start_server(server)?;
-            options.discard_after = simulation.get_view(server).map(|it| it.get_served_size());
-        }
-        if is_liar {
-            simulation.crash_server(server, CrashKind::Kill);
-            simulation.forget_signed_plan(server);
-        }
-        let mut result = simulation.run_resume_step(server, (step, options), files, crash)?;
-        if let Some(refusal) = result.as_ref().err().and_then(|it| it.downcast_ref::<PlanRefusal>())
-            && (is_liar || refusal.reasons.iter().all(accepts_reason))
-        {
-            options.discard_after = Some(refusal.planned_size);
-            result = simulation.run_resume_step(server, (step, options), files, None)?;
-        }
-        let outcome = result.as_ref().map(|it| &it.message).map_err(|error| format!("{error:#}"));
-        self.history
-            .push(format!("{step:?} of attempt {attempt} on {server}, {crash:?}: {outcome:?}"));
-        Ok(result.ok().and_then(|it| it.checkpoint))
-    }
-
-    fn run_crashing_step(&mut self, task: (ServerIndex, ResumeStep, usize)) -> TestResult<bool> {
-        let crash = match self.random.random_range(0..16) {
-            0 | 1 => Some(StepCrash::AfterRecords(self.random.random_range(0..5))),
-            2 => Some(StepCrash::AfterDiskOperations(self.random.random_range(0..40))),
-            _ => None,
-        };
-        Ok(self.run_step(task, crash, |_| false)?.is_some())
-    }
-
-    fn inject_fault(&mut self) -> TestResult {
-        if let Some(server) = self.unreliable_servers.iter().choose(&mut self.random)
-            && self.random.random_bool(0.5)
-        {
-            self.history.push(format!("wipe {server}"));
-            self.simulation.wipe_disk(server);
-            return Ok(());
-        }
-        let count = self.servers.len() - self.random.random_range(0..2);
-        let servers = self.draw_servers(count).into_iter().collect();
-        let duration_ms = self.random.random_range(50..3000);
-        self.run_servers(servers, Duration::from_millis(duration_ms))?;
-        // The others may also keep running while a server takes its step.
-        if self.random.random_bool(0.7) {
-            self.stop_servers();
-        }
-        Ok(())
-    }
-
-    /// Lets some operators run each step, between faults and late steps of other attempts.
-    fn run_random_attempt(&mut self) -> TestResult {
-        let (attempt, size) = (self.attempts.len(), self.servers.len());
-        self.attempts.push(ResumeFiles::default());
-        for (step, min_count) in STEPS.into_iter().zip([size - 1, size, size / 2, 0]) {
-            let count = self.random.random_range(min_count..=size + 2);
-            for server in self.draw_servers(count) {
-                if self.random.random_bool(0.4 / size as f64) {
-                    self.inject_fault()?;
-                }
-                if self.random.random_bool(0.2) {
-                    let late_step = STEPS[self.random.random_range(2..4)];
-                    let late_attempt = self.random.random_range(0..=attempt);
-                    let late_server = self.draw_servers(1)[0];
-                    self.run_crashing_step((late_server, late_step, late_attempt))?;
-                }
-                if self.run_crashing_step((server, step, attempt))? && step == ResumeStep::Plan {
-                    break;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Runs the steps from `export` on with `servers`, and returns the plan's checkpoint.
-    fn run_attempt(&mut self, servers: ServerSet) -> TestResult<Option<Checkpoint>> {
-        let (attempt, mut planned) = (self.attempts.len(), None);
-        self.attempts.push(ResumeFiles::default());
-        // No server has served the further entries of a plan without a quorum. And a server that has
-        // entered an epoch without its first block counts as a lost disk.
-        let accepts_reason = |reason: &String| {
-            reason.contains("this server has signed the plan of epoch")
-                || reason.contains("have lost their disks")
-        };
-        let mut order: Vec<_> = servers.iter().collect();
-        let checker = self.simulation.get_checker();
-        order.sort_by_key(|it| std::cmp::Reverse(checker.get_served_index(*it)));
-        for step in STEPS {
-            for &server in &order {
-                if step != ResumeStep::Plan || planned.is_none() {
-                    planned =
-                        planned.or(self.run_step((server, step, attempt), None, accepts_reason)?);
-                }
-            }
-        }
-        Ok(planned)
-    }
-
-    /// Follows "Servers in different epochs" of `docs/resume.md` and the steps of a resume, without the liars.
-    fn resume_with_honest_operators(&mut self) -> TestResult {
-        let honest = self.simulation.get_scenario().get_honest_set();
-        let indexes = honest.iter().map(|it| self.simulation.get_checker().get_served_index(it));
-        let epoch = indexes.flatten().max().unwrap_or_default().get_epoch();
-        for server in honest.iter() {
-            self.run_step((server, ResumeStep::Follow(epoch), 0), None, |_| false)?;
-        }
-        self.run_servers(self.servers, Duration::from_secs(8))?;
-        self.stop_servers();
-        self.run_attempt(honest).map(drop)
-    }
-
-    /// Returns whether all honest members commit in one epoch after a start.
-    fn check_commits(&mut self) -> TestResult<bool> {
-        self.run_servers(self.servers, Duration::from_secs(1))?;
-        let started_at = self.simulation.get_time();
-        for _ in 0..25 {
-            self.simulation.run_for(Duration::from_secs(1))?;
-            let members =
-                self.simulation.get_members() & self.simulation.get_scenario().get_honest_set();
-            let mut views = members.iter().map(|it| self.simulation.get_view(it));
-            if views.all(|view| view.is_some_and(|it| it.fresh_at > Some(started_at))) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Restores commits with the documented steps, and returns the last epoch.
-    fn restore_commits(&mut self) -> TestResult<Epoch> {
-        // "Starting over": an attempt with a quorum of signatures is finished first.
-        for attempt in (0..self.attempts.len()).rev() {
-            for server in self.simulation.get_scenario().get_honest_set().iter() {
-                self.run_step((server, ResumeStep::Finish, attempt), None, |_| false)?;
-            }
-        }
-        // A download can extend a log into a later epoch, which takes a second attempt.
-        for _ in 0..2 {
-            if self.check_commits()? {
-                break;
-            }
-            self.resume_with_honest_operators()?;
-        }
-        let result = self.simulation.converge();
-        result.iter().for_each(|_| self.history.clear());
-        Ok(result?.checkpoint.commit_index.get_epoch())
-    }
-}
-
-impl Drop for Operators {
-    fn drop(&mut self) {
-        self.history.iter().for_each(|line| eprintln!("{line}"));
-    }
+fn start_operators(scenario: Scenario) -> TestResult<Operators> {
+    Ok(Operators::new(start_simulation(scenario)?))
 }
 
 /// Runs `run_seed` for `0..default_count`, or for `RAMPART_RESUME_SEEDS=FIRST..END`.
@@ -255,13 +40,13 @@ fn create_member_scenario(seed: u64, server_count: usize) -> Scenario {
 fn a_resume_of_pruned_servers_seals_the_voided_segments_again_and_keeps_all_history() {
     run_seeds(4, |seed| {
         let mut operators =
-            Operators::start(Scenario { seed, ..pruning::create_pruning_scenario(4) })?;
+            start_operators(Scenario { seed, ..pruning::create_pruning_scenario(4) })?;
         pruning::wait_for_pruning(&mut operators.simulation, operators.servers, 2)?;
         operators.simulation.run_for(Duration::from_millis(70 * seed))?;
         operators.stop_servers();
         (2..4).for_each(|server| operators.simulation.wipe_disk(ServerIndex(server)));
         operators.attempts.push(ResumeFiles::default());
-        assert_eq!(operators.restore_commits()?, Epoch(1));
+        assert_eq!(operators.restore_commits()?.checkpoint.commit_index.get_epoch(), Epoch(1));
         (0..2).for_each(|server| operators.simulation.stop_server(ServerIndex(server)));
         pruning::read_sealed_history(&mut operators.simulation, 3)
     });
@@ -279,23 +64,19 @@ fn no_order_of_steps_crashes_lost_disks_and_lies_voids_a_receipt() {
                 create_liar_scenario(committee.get_size(), &[Behaviour::Equivocate]).liars;
         }
         let mut operators =
-            Operators::start(if seed % 4 < 2 { scenario.with_switches() } else { scenario })?;
+            start_operators(if seed % 4 < 2 { scenario.with_switches() } else { scenario })?;
         // Each certificate keeps an honest signer with an intact disk.
         let unreliable_count = if has_liars { 0 } else { 2 * max_faulty };
         operators.unreliable_servers =
             operators.draw_servers(unreliable_count).into_iter().collect();
-        for _ in 0..operators.random.random_range(1..=4) {
-            operators.inject_fault()?;
-            operators.run_random_attempt()?;
-        }
-        operators.restore_commits()
+        Ok(operators.run_random_attempts()?.checkpoint.commit_index.get_epoch())
     });
     assert!(epochs.iter().filter(|epoch| epoch.0 > 0).count() * 2 > epochs.len(), "{epochs:?}");
 }
 
 /// Starts one of three changes of the four founders, and returns the next members.
 fn start_member_change(seed: u64) -> TestResult<(Operators, ServerSet)> {
-    let mut operators = Operators::start(create_member_scenario(seed, 8))?;
+    let mut operators = start_operators(create_member_scenario(seed, 8))?;
     let members = [build_set(0..7), build_set(2..6), build_set(4..8)][seed as usize % 3];
     operators.simulation.change_members(members);
     Ok((operators, members))

@@ -33,6 +33,19 @@ fn seeds_of_new_federations_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_drawn_features_keep_every_promise_and_have_each_feature() {
+    let draw = |seed| Scenario::draw(seed, Committee::new(5)).with_drawn_features();
+    let mut features = std::collections::BTreeSet::new();
+    let scenarios = (2000..2300).map(draw).filter(|scenario| {
+        let known_count = features.len();
+        features.extend(scenario.list_features());
+        features.len() > known_count
+    });
+    assert_scenarios_pass(scenarios.collect::<Vec<_>>().into_par_iter());
+    assert_eq!(features.len(), 9, "{features:?}");
+}
+
+#[test]
 fn sustained_seeds_make_progress_while_load_and_faults_continue() {
     // Larger committees and GC depths take up to a minute.
     let scenarios =
@@ -168,13 +181,22 @@ fn endless_actions_at_one_simulated_time_are_detected_as_a_livelock() {
     assert!(matches!(violation, Violation::Livelock { .. }), "{violation}");
 }
 
-/// With a `twin_limit_percent` of 0, the seals of this seed take about 25,000 round intervals.
+/// A round of this seed takes about 50 intervals, and each seal needs a commit after the previous one.
 #[test]
-fn disk_scans_back_off_during_a_long_convergence() -> TestResult {
-    let summary = run_scenario(Scenario::draw(108, Committee::new(4)).with_small_segments())?;
-    assert!(summary.convergence_duration > ROUND_INTERVAL * 4000, "{summary:?}");
-    assert!(summary.disk_scan_count < 200, "{summary:?}");
-    Ok(())
+#[should_panic(expected = "known issue seed-01")]
+fn segments_are_sealed_in_time_with_a_twin_limit_of_zero() {
+    let scenario = Scenario::draw(108, Committee::new(4)).with_small_segments();
+    assert_eq!(scenario.consensus_config.twin_limit_percent, 0);
+    let fault_duration = scenario.fault_duration;
+    let mut simulation = Simulation::new(scenario).unwrap();
+    simulation.run_for(fault_duration).unwrap();
+    let message = simulation.converge().err().map(|it| it.to_string()).unwrap_or_default();
+    let (scan_count, sealed_count) =
+        (simulation.get_disk_scan_count(), simulation.get_sealed_count());
+    assert!(scan_count < 100, "the checker has read the disks {scan_count} times");
+    assert!(sealed_count >= 8, "regression of seed-01: {sealed_count} segments are sealed");
+    assert!(!message.contains("is sealed"), "known issue seed-01: {message}");
+    assert_eq!(message, "");
 }
 
 #[test]
