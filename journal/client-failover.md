@@ -12,7 +12,7 @@ which a liar could keep short or make long. Each fix added a rule, and three of 
 | Pages limited in entries | Rejected. 1,000 entries are 160 kB or 16 MB, so only failures could find the size. `max_bytes` needed a change of the server |
 | Probes of checkpoints beside one page request (TypeScript) | Deleted. A hedged request for one entry carries the same certificate |
 
-[The policy](../docs/clients.md#failover-policy) closes clients/06, clients/07, client3-08, client-04, client7-01, fixtest20-03 and lead-06.
+[The policy](../docs/clients.md#failover-policy) closes clients/06, clients/07, client-04, client7-01, fixtest20-03 and lead-06. client3-08 remains below the minimum link.
 A client's first receipt now waits for a poll of all servers, so a liar cannot give a new client a [void receipt](feed-cursor.md).
 
 **What it gives up.** Links below 8 kbit/s: a command once completed at 100 B/s. A frozen server that is the only one listed fails after 15 s instead of 5.

@@ -1,6 +1,8 @@
 # client3-08: the TypeScript feed delivered nothing on a slow link (partly open)
 
-**Closed** by the [failover policy](../client-failover.md), which replaced the mechanisms and tests described below.
+**Open below the minimum link.** The [failover policy](../client-failover.md) replaced the mechanisms described below, and two tests got faster links with it.
+Both are back with their original rates, as expected failures: the feed from 9 servers at 32 kbit/s gets no entry in the first 200 KiB, and
+`client_faults::a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows`, which passed at 100 B/s in `9514d56`, gets no receipt. Their controls run at the minimum rate.
 
 **Found by** an independent test of the clients, by a model. With 2 listed servers behind 256 kbit/s, no entry arrived in 70 s.
 

@@ -183,14 +183,23 @@ fn run_beside_lowest_link_rate(
 
 #[test]
 fn one_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order() {
-    // Pins take two `gc_depth`, which is under 5 s only with the shortest rounds (K14).
     let scenario = create_nearby_scenario(4, 0, &[]);
-    let counts = run_beside_lowest_link_rate(use_shortest_rounds(scenario.clone()), false).unwrap();
-    assert_eq!(counts, (0, 0), "control: refused and unsaved events");
     for scenario in [scenario.clone(), use_shortest_rounds(scenario)] {
         let counts = run_beside_lowest_link_rate(scenario, true).unwrap();
         assert_eq!(counts, (0, 0), "refused and unsaved events");
     }
+}
+
+/// Without the announcement, server 1 acknowledges too slowly, and pins take two `gc_depth`.
+#[test]
+#[should_panic(expected = "known issue K14")]
+fn an_unannounced_low_link_rate_causes_no_refusal_of_a_load_that_pins_can_order() {
+    let scenario = create_nearby_scenario(4, 0, &[]);
+    let counts = run_beside_lowest_link_rate(use_shortest_rounds(scenario.clone()), false).unwrap();
+    assert_eq!(counts, (0, 0), "control: refused and unsaved events");
+    let counts = run_beside_lowest_link_rate(scenario, false).unwrap();
+    assert!(counts.0 + counts.1 < 60, "regression of K14: {counts:?} of 1,500 events");
+    assert_eq!(counts, (0, 0), "known issue K14: refused and unsaved events");
 }
 
 /// Offers 330 KB/s to server 0 for 20 s while server 3 is down, which exceeds the receivers' bursts.

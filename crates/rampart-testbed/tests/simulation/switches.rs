@@ -224,3 +224,33 @@ fn a_switch_pauses_the_log_for_under_a_second() -> TestResult {
     assert!(pause < Duration::from_secs(1), "{pause:?}");
     Ok(())
 }
+
+/// Damages an entry of server 0, and restarts it without repairs. Returns whether it signs a vertex.
+fn signs_before_repair(has_switch: bool) -> TestResult<bool> {
+    let (server, mut simulation) = (ServerIndex(0), start_simulation(create_scenario(4))?);
+    if has_switch {
+        simulation.change_parameters(&[("gc_depth", 20)]);
+    }
+    wait_for_dag(&mut simulation, 0..4, has_switch.into())?;
+    simulation.damage_different_entries(build_set([0]));
+    let rule = LinkRule::new(build_set(1..4), build_set([0]), LinkEffect::Drop(1.0));
+    let rule = simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Ledger(_))));
+    let sent_round = simulation.get_checker().get_sent_round(server);
+    simulation.start_server(server)?;
+    simulation.run_for(Duration::from_secs(10))?;
+    let has_signed = simulation.get_checker().get_sent_round(server) > sent_round;
+    simulation.remove_rule(rule);
+    let duration = simulation.converge()?.convergence_duration;
+    assert!(duration < Duration::from_secs(10), "the repair takes {duration:?}");
+    Ok(has_signed)
+}
+
+#[test]
+#[should_panic(expected = "known issue switch-01")]
+fn a_server_with_a_damaged_entry_signs_after_a_switch() {
+    assert!(signs_before_repair(false).unwrap(), "control: the server signs no vertex");
+    assert!(
+        signs_before_repair(true).unwrap(),
+        "known issue switch-01: the server signs no vertex"
+    );
+}

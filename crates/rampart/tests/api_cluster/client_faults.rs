@@ -451,13 +451,29 @@ async fn a_bulk_submission_completes_on_an_uplink_too_slow_for_one_request() {
 
 #[test]
 fn a_command_completes_at_the_minimum_rate() {
+    let stderr = submit_over_slow_link(1000, 600);
+    assert!(stderr.contains("Saved"), "{stderr}");
+}
+
+/// `run_rampart` fails after 120 s, so the command must also end at its own timeout.
+#[test]
+#[ignore = "takes two minutes"]
+#[should_panic(expected = "known issue client3-08")]
+fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
+    let stderr = submit_over_slow_link(100, 100);
+    assert!(stderr.contains("Saved"), "known issue client3-08: {stderr}");
+}
+
+/// Returns the standard error of `rampart submit`.
+fn submit_over_slow_link(bytes_per_second: u32, timeout_seconds: u32) -> String {
     let cluster = TestCluster::start(1, 1);
     let run = |arguments: &str| run_rampart(cluster.get_directory(), arguments);
     run("keygen --output a.key").expect_success();
-    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 1000);
-    let result =
-        run(&format!("submit --server {url} --key a.key --kind vote --timeout-seconds 600"));
-    assert!(result.stderr.contains("Saved"), "{}", result.stderr);
+    let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), bytes_per_second);
+    run(&format!(
+        "submit --server {url} --key a.key --kind vote --timeout-seconds {timeout_seconds}"
+    ))
+    .stderr
 }
 
 #[tokio::test]
