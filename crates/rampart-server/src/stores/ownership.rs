@@ -36,7 +36,8 @@ impl StoreOwner {
         [self.federation_id.to_string(), server, self.purpose.to_owned()]
     }
 
-    fn check_marker(&self, marker: &str) -> io::Result<()> {
+    /// Fails unless `marker` names this owner.
+    pub fn check_marker(&self, marker: &str) -> io::Result<()> {
         let fields = marker.split('.').skip(1).chain(std::iter::repeat(""));
         let mut pairs = fields.zip(self.list_fields()).zip(["federation", "server", "purpose"]);
         match pairs.find(|((actual, expected), _)| actual != expected) {

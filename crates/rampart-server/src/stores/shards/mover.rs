@@ -53,7 +53,8 @@ impl ShardMover {
     /// Moves what it can, and returns the first error.
     pub(super) fn run_pass(&mut self) -> io::Result<()> {
         self.shared.state.lock().is_pass_due = false;
-        let (target_result, earlier_result) = (self.claim_target(), self.list_earlier_stores());
+        let target_result = self.forget_foreign_stores().and_then(|()| self.claim_target());
+        let earlier_result = self.list_earlier_stores();
         self.shared.state.lock().is_started = true;
         self.shared.signal.notify_all();
         let names = self.list_unmoved_names()?;
@@ -144,17 +145,27 @@ impl ShardMover {
         write_sealed_file(&*self.shared.disk, RECORD_FILE_NAME, &rows)
     }
 
+    /// A copy of another server's `data/` lists the stores of that server.
+    fn forget_foreign_stores(&self) -> io::Result<()> {
+        let is_foreign = |it: &Remote| self.owner.check_marker(&it.marker).is_err();
+        self.forget_stores(is_foreign, "the earlier shard store is another server's, and not used")
+    }
+
     fn forget_empty_stores(&self) -> io::Result<()> {
         let is_empty = |it: &Remote| {
             Some(it.marker.as_str()) != self.get_target_marker()
                 && it.listing.as_ref().is_ok_and(|(_, names)| names.is_empty())
         };
-        if !self.shared.state.lock().remotes.iter().any(is_empty) {
+        self.forget_stores(is_empty, "the earlier shard store is empty, and no longer used")
+    }
+
+    fn forget_stores(&self, is_unused: impl Fn(&Remote) -> bool, message: &str) -> io::Result<()> {
+        if !self.shared.state.lock().remotes.iter().any(&is_unused) {
             return Ok(());
         }
         self.update_remotes(|remotes| {
-            for Remote { url, .. } in remotes.extract_if(.., |it| is_empty(it)) {
-                tracing::info!(%url, "the earlier shard store is empty, and no longer used");
+            for Remote { url, .. } in remotes.extract_if(.., |it| is_unused(it)) {
+                tracing::info!(%url, "{message}");
             }
         })
     }

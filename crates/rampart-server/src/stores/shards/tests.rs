@@ -99,6 +99,21 @@ fn shards_follow_each_change_of_the_setting() {
 }
 
 #[test]
+fn a_copy_of_the_data_directory_of_another_server_does_not_use_its_store() {
+    for store_name in [None, Some("second")] {
+        let fixture = Fixture::new();
+        fixture.fill_first_store();
+        let owner = StoreOwner { member_id: Some(MemberId([2; 32])), ..build_owner() };
+        let (shards, mut mover) = fixture.start_as("data", owner, store_name);
+        mover.run_pass().unwrap();
+        assert_eq!(shards.list_objects(SHARD_PREFIX).unwrap(), [""; 0]);
+        assert_eq!(fixture.list_shards("first").len(), 2);
+        let (shards, _) = fixture.start_server(None);
+        assert_eq!(shards.0.state.lock().remotes.len(), usize::from(store_name.is_some()));
+    }
+}
+
+#[test]
 fn another_url_of_the_same_store_deletes_nothing() {
     let fixture = Fixture::new();
     fixture.fill_first_store();
