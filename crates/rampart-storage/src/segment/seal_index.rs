@@ -3,6 +3,7 @@
 use parking_lot::RwLock;
 use rampart_core::ledger::sealing::KEPT_SNAPSHOT_COUNT;
 use rampart_types::{Digest, Position, Seal};
+use std::collections::VecDeque;
 
 #[derive(Default)]
 pub(crate) struct SealIndex {
@@ -10,6 +11,8 @@ pub(crate) struct SealIndex {
     seals: RwLock<Vec<Seal>>,
     /// The segment index of each seal that has replaced an earlier generation.
     replaced_indexes: RwLock<Vec<usize>>,
+    /// The last seals that checkpoints have covered. `seals` lacks them while the encoding is behind.
+    checkpoint_seals: RwLock<VecDeque<Seal>>,
 }
 
 impl SealIndex {
@@ -28,6 +31,12 @@ impl SealIndex {
         }
     }
 
+    pub fn record_checkpoint_seal(&self, seal: Seal) {
+        let mut seals = self.checkpoint_seals.write();
+        seals.push_front(seal);
+        seals.truncate(KEPT_SNAPSHOT_COUNT as usize);
+    }
+
     pub fn count_segments(&self) -> u64 {
         self.seals.read().len() as u64
     }
@@ -40,9 +49,13 @@ impl SealIndex {
 
     /// Returns the seal with `digest` among those of the segments whose snapshots are kept.
     pub fn find_recent_seal(&self, digest: &Digest) -> Option<Seal> {
-        let seals = self.seals.read();
-        let mut recent_seals = seals.iter().rev().take(KEPT_SNAPSHOT_COUNT as usize);
-        recent_seals.find(|seal| seal.compute_digest() == *digest).copied()
+        let (seals, checkpoint_seals) = (self.seals.read(), self.checkpoint_seals.read());
+        let recent_seals = seals.iter().rev().take(KEPT_SNAPSHOT_COUNT as usize);
+        checkpoint_seals
+            .iter()
+            .chain(recent_seals)
+            .find(|seal| seal.compute_digest() == *digest)
+            .copied()
     }
 
     /// Returns the seal of the segment with `position`.

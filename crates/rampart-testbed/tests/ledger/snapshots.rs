@@ -354,6 +354,30 @@ fn segments_of_a_voided_branch_are_encoded_and_sealed_again() {
     assert_ne!(voided_seal.table_digest, kept_seal.table_digest);
 }
 
+/// The records of the newest seal then follow the entries that the peers have encoded.
+#[test]
+fn a_server_joins_from_a_snapshot_while_sealing_has_a_backlog() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    federation.commit_votes(120, EVENTS_PER_COMMIT as usize);
+    federation.seal_segments(20);
+    let process = federation.network.get_process(0);
+    let sealed_size = process.control_state.as_ref().unwrap().get_seals().get_sealed_size();
+    assert!(process.status.sealing.encoded_size < Position(120 * EVENTS_PER_COMMIT));
+    // Peers that prune lack these entries.
+    federation.drop_requests(move |request| match request {
+        DataRequest::Entries(range) => range.first <= sealed_size,
+        _ => false,
+    });
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    assert_eq!(federation.get_joiner_log().get_first_position(), sealed_size + 1);
+    federation.verify_joiner_log();
+    federation.network.run_until(|network| {
+        let [joiner, peer] = [JOINER, 0].map(|it| &network.get_process(it).status.sealing);
+        joiner.attested_seal == peer.attested_seal
+    });
+}
+
 #[test]
 fn the_backfill_stores_no_erased_body_and_passes_one_that_all_peers_have_erased() {
     const BODIES: [[u8; 100]; 2] = [[b'j'; 100], [b'p'; 100]];

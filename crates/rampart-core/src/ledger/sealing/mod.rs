@@ -30,6 +30,9 @@ pub trait SharedLog: Send + Sync {
     /// Takes certified seals in the order of their quorums. It may repeat earlier ones.
     fn record_seals(&self, seals: &[Seal]);
 
+    /// Takes the newest seal of the control state, for [`Self::find_recent_seal`] only.
+    fn record_checkpoint_seal(&self, seal: Seal);
+
     /// Returns the latest recorded seal of the segment with `position`. The recorded seals lag
     /// behind the control state while the encoding does.
     fn find_seal(&self, position: Position) -> Option<Seal>;

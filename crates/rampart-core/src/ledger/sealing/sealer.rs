@@ -94,6 +94,8 @@ pub(in crate::ledger) struct Sealer {
     revision: u64,
     /// The number of enacted targets at the last poll.
     enacted_count: usize,
+    /// The newest seal of the control state at the last poll.
+    newest_seal: Option<Seal>,
 }
 
 impl Sealer {
@@ -115,6 +117,7 @@ impl Sealer {
             missing_position: Position(0),
             revision: 0,
             enacted_count: 0,
+            newest_seal: None,
         }
     }
 
@@ -210,6 +213,13 @@ impl Sealer {
         let Some(control_state) = log.control.get_state().filter(|it| !it.is_dormant()) else {
             return;
         };
+        // A joiner asks for this seal. While sealing has a backlog, the encoding stops before its records.
+        let newest_seal = control_state.get_seals().get_newest_seal().copied();
+        if std::mem::replace(&mut self.newest_seal, newest_seal) != newest_seal
+            && let Some((seal, stores)) = newest_seal.zip(log.store.get_history_stores())
+        {
+            stores.log.record_checkpoint_seal(seal);
+        }
         let Some(worker) = &self.worker else { return };
         let enacted_count = control_state.get_orders().count_enacted_targets();
         if std::mem::replace(&mut self.enacted_count, enacted_count) != enacted_count {

@@ -51,6 +51,10 @@ impl SharedLog for LogReader {
         self.log.segments.seals.record_seals(seals)
     }
 
+    fn record_checkpoint_seal(&self, seal: Seal) {
+        self.log.segments.seals.record_checkpoint_seal(seal)
+    }
+
     fn find_seal(&self, position: Position) -> Option<Seal> {
         self.log.segments.seals.find_seal(position)
     }
