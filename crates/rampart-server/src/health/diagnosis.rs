@@ -300,7 +300,9 @@ impl Diagnosis<'_> {
             ),
             None if count > 0 => self.add_cause(
                 CauseCode::RepairingShards,
-                format!("this member is restoring {count} shards"),
+                format!(
+                    "this member is restoring {count} shards, and until then counts as a lost disk for pruned entries"
+                ),
             ),
             None => {}
         }
