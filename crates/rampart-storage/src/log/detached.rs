@@ -3,7 +3,7 @@
 //! A start replays them up to the last certificate before the first gap.
 
 use super::manifest::LogTip;
-use crate::segment::{RunCollector, Segment, SegmentSet, StateRow};
+use crate::segment::{RewriteEnd, RunCollector, Segment, SegmentSet, StateRow};
 use rampart_core::ledger::CertifiedBlock;
 use rampart_types::{CertifiedState, CommitIndex, Entry, Position};
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -240,7 +240,11 @@ impl DetachedRecords {
             {
                 segment.copy_tail(find_tail_offset(&segment, tip)?, name_prefix)?;
                 let is_kept = |rows: &[_], index: usize| is_kept(&rows[index]);
-                segment.rewrite_file(Some(log_size.min(segment_end)), is_kept, false)?;
+                segment.rewrite_file(
+                    RewriteEnd::Exactly(log_size.min(segment_end)),
+                    is_kept,
+                    false,
+                )?;
             } else {
                 continue;
             }

@@ -5,7 +5,7 @@ use super::manifest::{LogTip, MANIFEST_FILE_NAME, Manifest};
 use crate::checksum::write_sealed_file;
 use crate::error::LogResult;
 use crate::index::{IndexCompactor, Progress, Record};
-use crate::segment::StateRow;
+use crate::segment::{RewriteEnd, StateRow};
 use parking_lot::{Condvar, Mutex};
 use rampart_core::ledger::StoreError;
 use rampart_types::{Position, merkle::MerkleFrontier};
@@ -268,7 +268,7 @@ impl Log {
         if (redundant_bytes > max_redundant_bytes || has_imported_records)
             && segment.rebuild_tables(0)? < state.flushed_tip.get_log_size()
         {
-            segment.rewrite_file(Some(last_position), is_kept, true)?;
+            segment.rewrite_file(RewriteEnd::Exactly(last_position), is_kept, true)?;
             segment.flush_tables()?;
         }
         Ok(true)

@@ -8,7 +8,7 @@ use super::{Log, LogMaintenance};
 use crate::Disk;
 use crate::checksum::{read_sealed_file, write_sealed_file};
 use crate::error::{LogResult, ignore_corruption};
-use crate::segment::{Segment, list_stored_segments};
+use crate::segment::{RewriteEnd, Segment, list_stored_segments};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::StoreError;
 use rampart_types::{CommitIndex, Entry, ErasureTarget, EventId, Position};
@@ -256,10 +256,11 @@ impl Log {
         let damaged_ranges = self.segments.list_damaged_ranges();
         for (segment_start, targets) in groups {
             let Some(segment_start) = segment_start else { return Ok(Some(targets)) };
-            let is_in_log = segment_start >= first_position;
-            if is_in_log {
+            let mut served_end = None;
+            if segment_start >= first_position {
                 let last_position = self.segments.find_bounds(segment_start)?.1;
-                let positions = segment_start..=last_position.min(tip.get_log_size());
+                let positions =
+                    segment_start..=*served_end.insert(last_position.min(tip.get_log_size()));
                 // The read starts the repair of any damage, whose record a rewrite could drop.
                 if damaged_ranges.iter().any(|range| positions.contains(range.start()))
                     || ignore_corruption(self.segments.visit_entries(positions, |_| {}))?.is_none()
@@ -270,7 +271,7 @@ impl Log {
             if self.rewrite_without_bodies(
                 &*self.segments.open_segment(segment_start)?,
                 &targets,
-                is_in_log,
+                served_end,
             )? {
                 return Ok(Some(targets));
             }
@@ -279,16 +280,20 @@ impl Log {
         Ok(None)
     }
 
-    /// Returns `false` if damage has cancelled the rewrite of a segment that `is_in_log`.
+    /// Returns `false` if damage has cancelled the rewrite of a segment of the log, whose served
+    /// entries end at `served_end`.
     fn rewrite_without_bodies(
         &self,
         segment: &Segment,
         targets: &[ErasureTarget],
-        is_in_log: bool,
+        served_end: Option<Position>,
     ) -> LogResult<bool> {
         let mut positions = Vec::new();
         for ErasureTarget { position, id } in targets.iter().copied() {
             let entry = self.segments.read_old_entries(segment, position..=position, 1)?.pop();
+            if entry.is_none() && served_end.is_some() {
+                return Ok(false);
+            }
             let Some(entry) =
                 entry.filter(|it| ErasureTarget::from_entry(it).is_some_and(|it| it.id == id))
             else {
@@ -299,10 +304,18 @@ impl Log {
             positions.push(position);
         }
         if !positions.is_empty() {
-            if !segment.rewrite_file(None, |_, _| true, is_in_log)? {
+            let end = RewriteEnd::AtLeast(served_end.unwrap_or_default());
+            if !segment.rewrite_file(end, |_, _| true, served_end.is_some())? {
                 return Ok(false);
             }
             segment.flush_tables()?;
+        }
+        // If the stub was unreadable, the rewrite has kept the record before it.
+        for position in positions.iter().copied() {
+            let entry = self.segments.read_old_entries(segment, position..=position, 1)?.pop();
+            if entry.map_or(served_end.is_some(), |it| it != it.to_stub()) {
+                return Ok(false);
+            }
         }
         for position in positions {
             self.erase_filter_columns(segment.get_first_position(), position)?;

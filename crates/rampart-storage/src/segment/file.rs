@@ -4,7 +4,7 @@ mod prefetch;
 mod rewrite;
 mod salvage;
 
-pub(crate) use rewrite::TEMPORARY_NAMES;
+pub(crate) use rewrite::{RewriteEnd, TEMPORARY_NAMES};
 
 use super::offsets::{MAX_SLOT_COUNT, OffsetTable, Slot};
 use super::record::{FILE_HEADER_BYTES, Location, RecordCodec, RecordType, RecordWriter};

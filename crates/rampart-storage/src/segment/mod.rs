@@ -7,7 +7,8 @@ mod record;
 mod seal_index;
 
 pub(crate) use file::{
-    COLUMNS_PREFIX, POSTINGS_PREFIX, Segment, StateRow, TEMPORARY_NAMES, format_file_name,
+    COLUMNS_PREFIX, POSTINGS_PREFIX, RewriteEnd, Segment, StateRow, TEMPORARY_NAMES,
+    format_file_name,
 };
 
 use crate::data_directory::check_disk_readable;

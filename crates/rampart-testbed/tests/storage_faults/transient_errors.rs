@@ -1,7 +1,7 @@
 //! Read errors that end by themselves destroy no intact data.
 
 use crate::{
-    fixtures::{create_disk, open_disk, open_shared_disk},
+    fixtures::{create_disk, list_records, open_disk, open_shared_disk},
     gaps::{count_fetched_blocks, create_disk_without_manifest},
     log_corruption::{FIRST_SEGMENT_NAME, create_written_disk},
     log_model::{LogModel, count_blocks},
@@ -18,6 +18,9 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 struct Outage {
     name_prefix: &'static str,
     duration: Duration,
+    /// The reads of those files so far, and the indexes of those that fail outside `duration`.
+    read_count: u64,
+    failing_reads: Range<u64>,
 }
 
 struct OutageDisk(MemoryDisk, Arc<Mutex<Outage>>);
@@ -71,9 +74,12 @@ impl DiskFile for OutageFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let outage = self.outage.lock();
-        if !outage.duration.is_zero() && self.name.starts_with(outage.name_prefix) {
-            return Err(io::ErrorKind::InvalidData.into());
+        let mut outage = self.outage.lock();
+        if self.name.starts_with(outage.name_prefix) {
+            outage.read_count += 1;
+            if !outage.duration.is_zero() || outage.failing_reads.contains(&outage.read_count) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
         }
         self.file.read_at(offset, length)
     }
@@ -96,7 +102,8 @@ impl DiskFile for OutageFile {
 }
 
 fn create_outage(name_prefix: &'static str, seconds: u64) -> Arc<Mutex<Outage>> {
-    Arc::new(Mutex::new(Outage { name_prefix, duration: Duration::from_secs(seconds) }))
+    let duration = Duration::from_secs(seconds);
+    Arc::new(Mutex::new(Outage { name_prefix, duration, ..Outage::default() }))
 }
 
 fn open_with_outage(disk: &MemoryDisk, outage: Arc<Mutex<Outage>>) -> Result<Storage, OpenError> {
@@ -159,5 +166,42 @@ fn outage_while_blocks_behind_a_gap_are_replayed_drops_none() {
             result = count_fetched_blocks(&model, &mut open_disk(&disk).unwrap());
         }
         assert_eq!(result.unwrap(), 1, "{name_prefix}");
+    }
+}
+
+#[test]
+fn read_errors_at_any_step_of_an_erasure_lose_no_record_and_keep_no_body() {
+    let model = LogModel::new(20);
+    let original = create_written_disk(&model);
+    let target = model.entries.iter().find(|it| **it != it.to_stub()).unwrap();
+    let mut expected = model.entries.clone();
+    expected[target.position.0 as usize - 1].remove_body();
+    // Returns the number of reads, and that of the records that remain.
+    let erase_body = |failing_reads: Range<u64>| {
+        let (disk, outage) = (original.copy(), create_outage(FIRST_SEGMENT_NAME, 0));
+        let run_erasure = |storage: &Storage| {
+            storage.maintenance.set_erased_events([(target.get_id(), target.position)].into())?;
+            while storage.maintenance.run_step()? {}
+            Ok::<_, rampart_core::ledger::StoreError>(())
+        };
+        let storage = open_with_outage(&disk, outage.clone()).unwrap();
+        while storage.maintenance.run_step().unwrap() {}
+        *outage.lock() =
+            Outage { name_prefix: FIRST_SEGMENT_NAME, failing_reads, ..Outage::default() };
+        _ = run_erasure(&storage);
+        drop(storage);
+        let storage = open_disk(&disk).unwrap();
+        run_erasure(&storage).unwrap();
+        let positions = Position(1)..=Position(expected.len() as u64);
+        let entries = storage.log_reader.read_entries(positions, usize::MAX);
+        let Outage { read_count, failing_reads, .. } = &*outage.lock();
+        assert!(entries.as_ref().ok() == Some(&expected), "{failing_reads:?}: {:?}", entries.err());
+        (*read_count, list_records(&disk).len())
+    };
+    let (read_count, record_count) = erase_body(0..0);
+    for length in [1000, 8, 7, 6, 5, 4, 3, 2, 1] {
+        for reads in (1..=read_count).map(|first| first..first + length) {
+            assert_eq!(erase_body(reads.clone()).1, record_count, "{reads:?}");
+        }
     }
 }

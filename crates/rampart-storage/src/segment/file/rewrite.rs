@@ -12,23 +12,40 @@ pub(crate) const TEMPORARY_NAMES: [&str; 2] = ["entries.tmp", "offsets.tmp"];
 /// The entry bytes that a rewrite holds at once.
 const COPY_BYTES: usize = 1 << 20;
 
+/// The last position of a rewritten file.
+#[derive(Clone, Copy)]
+pub(crate) enum RewriteEnd {
+    Exactly(Position),
+    /// All later intact records stay too. A scan cannot supply this minimum, because it takes
+    /// unreadable pages for the end of the records.
+    AtLeast(Position),
+}
+
 impl Segment {
-    /// Durably replaces the file by one with the intact entries up to `last_position` and the states
+    /// Durably replaces the file by one with the intact entries up to `end` and the states
     /// that `is_kept` selects by their index in the table, in order. A damaged entry keeps its
     /// fingerprint, but with `is_optional` it cancels the rewrite: it may be unreadable only for now.
-    /// Without `last_position`, all intact records stay. Returns whether the file is replaced.
+    /// So does a state that has just become unreadable. Returns whether the file is replaced.
     pub fn rewrite_file(
         &self,
-        last_position: Option<Position>,
+        end: RewriteEnd,
         is_kept: impl Fn(&[StateRow], usize) -> bool,
         is_optional: bool,
     ) -> io::Result<bool> {
         let (mut file_length, old_files) = (self.file_length.lock(), self.get_files());
+        let known_state_count = old_files.states.read().len();
         // A wrong slot must not drop an intact record.
         let last_entry_position = self.rebuild_locked_tables(&file_length, 0)?;
         let last_state_size = old_files.states.read().last().map(|row| row.log_size);
-        let last_position =
-            last_position.unwrap_or(last_entry_position.max(last_state_size.unwrap_or_default()));
+        let last_position = match end {
+            RewriteEnd::Exactly(position) => position,
+            RewriteEnd::AtLeast(position) => {
+                position.max(last_entry_position).max(last_state_size.unwrap_or_default())
+            }
+        };
+        let cancel_rewrite = || {
+            TEMPORARY_NAMES.iter().try_for_each(|name| self.disk.remove_file(name)).map(|()| false)
+        };
         let [entries, offsets] = TEMPORARY_NAMES.map(|name| self.disk.create_file(name));
         let (entries, first_position) = (entries?, self.first_position);
         let offsets = OffsetTable { file: offsets?, first_position };
@@ -36,6 +53,7 @@ impl Segment {
         let kept_indexes = (0..old_rows.len()).filter(|index| is_kept(&old_rows, *index));
         let mut kept_rows = kept_indexes.map(|index| old_rows[index]).peekable();
         let (mut writer, mut states) = (RecordWriter::new(self.codec, &*entries, 0), Vec::new());
+        let mut has_lost_state = old_rows.len() < known_state_count;
         let mut copy_states = |writer: &mut RecordWriter, log_size: Position| {
             while let Some(row) = kept_rows.next_if(|row| row.log_size <= log_size) {
                 let offsets = row.get_offsets();
@@ -45,6 +63,8 @@ impl Segment {
                     let write = |buffer: &mut Vec<u8>| buffer.extend_from_slice(record.payload);
                     let location = writer.append_record(RecordType::State, row.log_size, write)?;
                     states.push(StateRow { location, ..row });
+                } else {
+                    has_lost_state = true;
                 }
             }
             io::Result::Ok(())
@@ -63,13 +83,15 @@ impl Segment {
             })?;
             let slots = slots.into_iter().collect::<io::Result<Vec<_>>>()?;
             if is_optional && slots.iter().any(|slot| slot.location == Location::default()) {
-                TEMPORARY_NAMES.iter().try_for_each(|name| self.disk.remove_file(name))?;
-                return Ok(false);
+                return cancel_rewrite();
             }
             offsets.write_slots(next_position, &slots)?;
             next_position = next_position + slots.len() as u64;
         }
         copy_states(&mut writer, last_position)?;
+        if is_optional && has_lost_state {
+            return cancel_rewrite();
+        }
         let new_length = writer.flush_buffer()?;
         entries.sync()?;
         offsets.file.sync()?;
