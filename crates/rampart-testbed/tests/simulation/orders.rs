@@ -1,5 +1,9 @@
 //! Erasure orders under load and faults (E3 to E5). `converge` searches every file for the erased bodies.
 
+use crate::pruning::{
+    create_changing_scenario, create_pruning_scenario, is_holder, wait_for_configuration,
+    wait_for_pruning,
+};
 use crate::sealing::{create_sealing_scenario, wait_for_seals};
 use crate::support::*;
 use rampart_storage::Disk;
@@ -188,5 +192,59 @@ fn a_pruned_body_leaves_the_shards_and_every_server_serves_its_stub() -> TestRes
         assert_eq!(entries.find(|it| it.position == entry.position), Some(&entry.to_stub()));
         assert!(simulation.get_disk(server).open_file("shard-0-0").is_err());
     }
+    Ok(())
+}
+
+/// Enacts an order for `targets`, and waits until the first segment is sealed again.
+fn seal_new_generation(simulation: &mut Simulation, targets: &[ErasureTarget]) -> TestResult {
+    simulation.submit_order(ServerIndex(0), targets, 2);
+    wait_for_enactment(simulation)?;
+    Ok(simulation.run_until("the new generation is sealed", |it| {
+        it.get_checker().get_control_state().get_seals().list_resealed_stripes().is_empty()
+    })?)
+}
+
+#[test]
+fn a_member_without_its_shard_store_serves_a_new_generation_of_a_pruned_segment() -> TestResult {
+    let (mut simulation, entry, targets) =
+        start_with_target(create_pruning_scenario(4).with_erasure_policy(0, 10))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 1)?;
+    let (server, sealed_count) = (ServerIndex(3), simulation.get_sealed_count());
+    simulation.get_disk(server).refuse_new_files(Some("shard-"));
+    wait_for_seals(&mut simulation, sealed_count + 3)?;
+    seal_new_generation(&mut simulation, &targets)?;
+    // The peers delete the replaced generation meanwhile.
+    run_rounds(&mut simulation, 20)?;
+    for _ in 0..60 {
+        simulation.read_position(server, entry.position)?;
+        run_rounds(&mut simulation, 1)?;
+    }
+    assert!(simulation.read_position(server, entry.position)?);
+    simulation.get_disk(server).refuse_new_files(None);
+    simulation.converge()?;
+    assert_eq!(get_view(&simulation, 3).ledger.sealing.error, None);
+    Ok(())
+}
+
+#[test]
+fn a_member_whose_encoding_lags_states_holding_only_for_the_newest_generation() -> TestResult {
+    let (mut simulation, _, targets) =
+        start_with_target(create_changing_scenario(5).with_erasure_policy(0, 10))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+    // These two stop encoding at the end of that segment, and so does sealing.
+    let index = simulation.list_segments().len() as u64 + 1;
+    let disks = [1, 2].map(|server| simulation.get_disk(ServerIndex(server)));
+    disks.iter().for_each(|it| it.refuse_new_files(Some(&format!("table-{index}-"))));
+    simulation.run_until("the log is beyond that segment", |it| {
+        it.get_sealed_count() == index && it.list_segments().len() as u64 > index
+    })?;
+    seal_new_generation(&mut simulation, &targets)?;
+    simulation.change_members(build_set(0..5));
+    wait_for_configuration(&mut simulation, 1, false)?;
+    run_rounds(&mut simulation, 200)?;
+    assert_eq!([0, 1, 2].map(|server| is_holder(&simulation, server)), [true, false, false]);
+    disks.iter().for_each(|it| it.refuse_new_files(None));
+    wait_for_configuration(&mut simulation, 1, true)?;
+    simulation.converge()?;
     Ok(())
 }

@@ -17,7 +17,7 @@ pub fn create_pruning_scenario(server_count: usize) -> Scenario {
 }
 
 /// Returns a scenario in which four of `server_count` servers are the founders.
-fn create_changing_scenario(server_count: usize) -> Scenario {
+pub fn create_changing_scenario(server_count: usize) -> Scenario {
     let mut scenario = create_pruning_scenario(server_count);
     scenario.member_changes = Some(MemberChanges::new(4));
     (scenario.parameters.min_member_count, scenario.parameters.day_min_duration_ms) =
@@ -40,7 +40,7 @@ pub fn wait_for_pruning(
     })?)
 }
 
-fn wait_for_configuration(
+pub fn wait_for_configuration(
     simulation: &mut Simulation,
     number: u32,
     is_complete: bool,
@@ -70,7 +70,7 @@ pub fn read_sealed_history(simulation: &mut Simulation, server: u16) -> TestResu
     panic!("server {server} does not serve position {}", positions[0]);
 }
 
-fn is_holder(simulation: &Simulation, server: u16) -> bool {
+pub fn is_holder(simulation: &Simulation, server: u16) -> bool {
     let state = simulation.get_checker().get_control_state();
     let index = simulation.get_members().iter().position(|it| it.0 == server).unwrap();
     state

@@ -46,6 +46,9 @@ struct Pass {
     target: Arc<ShardTarget>,
     /// The log size at its start. Later entries belong to this assignment.
     required_size: Position,
+    /// The latest certified seal at its start. The recorded seals lag behind while the encoding does,
+    /// and the pass would then check a generation that the earlier members have replaced.
+    required_seal: Option<Seal>,
     /// The shards up to this position are intact or in `defects`.
     checked_size: Position,
     /// The entries after `checked_size` and up to this position have their bodies.
@@ -110,7 +113,13 @@ impl ShardRepair {
     pub fn has_verified_history(&self, stores: &HistoryStores, goal: &Goal) -> bool {
         let Pass { target, required_size, checked_size, entry_checked_size, has_snapshot, .. } =
             &self.pass;
+        let is_recorded = |seal: Seal| {
+            let recorded = stores.log.find_seal(seal.first_position);
+            recorded.is_some_and(|it| it.generation >= seal.generation)
+        };
+        // Seals are recorded in order, so the list of replaced ones must be read afterwards.
         *has_snapshot
+            && self.pass.required_seal.is_none_or(is_recorded)
             && target.holding_record == ShardTarget::new(goal, false).holding_record
             && self.count_missing_shards() == 0
             && stores.log.get_missing_table_size() == Position(0)
@@ -243,7 +252,11 @@ impl ShardRepair {
             }
             self.defects[ShardDefect::Oversized as usize].clear();
             let required_size = scope.log.get_head().log_size;
-            self.pass = Pass { target: target.into(), required_size, ..Pass::default() };
+            let seals = state.get_seals();
+            let has_replaced_seals = seals.get_seal_count() > seals.get_sealed_segment_count();
+            let required_seal = seals.get_latest_seal().copied().filter(|_| has_replaced_seals);
+            self.pass =
+                Pass { target: target.into(), required_size, required_seal, ..Pass::default() };
             self.rebuild = None;
         }
     }

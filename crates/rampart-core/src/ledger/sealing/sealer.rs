@@ -92,8 +92,8 @@ pub(in crate::ledger) struct Sealer {
     /// The position of the last body that has stopped a step.
     missing_position: Position,
     revision: u64,
-    /// The number of enacted targets at the last poll.
-    enacted_count: usize,
+    /// The numbers of enacted targets and of seals at the last poll.
+    certified_counts: (usize, u64),
     /// The newest seal of the control state at the last poll.
     newest_seal: Option<Seal>,
 }
@@ -116,7 +116,7 @@ impl Sealer {
             body_poll: None,
             missing_position: Position(0),
             revision: 0,
-            enacted_count: 0,
+            certified_counts: (0, 0),
             newest_seal: None,
         }
     }
@@ -152,8 +152,10 @@ impl Sealer {
             worker.attested_seal.is_some() && worker.attested_seal != self.status.attested_seal;
         self.status.attested_seal = worker.attested_seal;
         self.revision = worker.revision;
+        let has_failed_check = worker.has_failed_check;
         self.worker = Some(worker);
         match result {
+            Ok(()) if has_failed_check => {}
             Ok(()) if has_new_seal || self.status.encoded_size > self.max_encoded_size => {
                 self.max_encoded_size = self.max_encoded_size.max(self.status.encoded_size);
                 (self.status.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
@@ -222,14 +224,16 @@ impl Sealer {
         }
         let Some(worker) = &self.worker else { return };
         let enacted_count = control_state.get_orders().count_enacted_targets();
-        if std::mem::replace(&mut self.enacted_count, enacted_count) != enacted_count {
-            // The order may name the body for which the encoding waits.
+        let counts = (enacted_count, control_state.get_seals().get_seal_count());
+        if std::mem::replace(&mut self.certified_counts, counts) != counts {
+            // An order may name the body for which the encoding waits, and a seal must be recorded.
             self.retry_at = effects.now;
         }
         let member_id = self.member_id.filter(|_| has_room_for_shard);
         let goal = Goal { control_state: control_state.clone(), member_id };
         if !worker.has_input() && !worker.is_transfer_due(&goal) {
-            self.busy_since = None;
+            // The others may have sealed the segment that has failed.
+            (self.busy_since, self.status.error) = (None, None);
         } else if effects.check_deadline(self.retry_at)
             && let Some(worker) = self.worker.take()
         {

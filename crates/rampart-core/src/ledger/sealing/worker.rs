@@ -99,6 +99,9 @@ pub(super) struct SealingWorker {
     damaged_index: Option<u64>,
     /// The last segment that was checked for a `seal` record, and the configuration of that check.
     checked_segment: Option<(ConfigurationNumber, u64)>,
+    /// Whether the stores have failed the check that is due. Reads then go first, because old reads
+    /// and repairs need the later seals.
+    pub has_failed_check: bool,
     /// The seal of `checked_segment`, if this server is a member and stores what it attests to.
     pub attested_seal: Option<(ConfigurationNumber, Seal)>,
     /// The stubs of the last input that is not encoded yet.
@@ -117,6 +120,7 @@ impl SealingWorker {
             progress: None,
             damaged_index: None,
             checked_segment: None,
+            has_failed_check: false,
             attested_seal: None,
             blocking_stubs: Vec::new(),
             fetched_entries: BTreeMap::new(),
@@ -212,10 +216,19 @@ impl SealingWorker {
             (progress.encoder.is_draft, progress.has_started_segment, progress.shard) =
                 (true, true, None);
         }
-        if self.is_check_due(&progress, goal) {
-            self.check_segment(goal)?;
+        let (is_check_due, is_read_due) =
+            (self.is_check_due(&progress, goal), self.is_read_due(&progress, goal));
+        self.has_failed_check &= is_check_due;
+        if is_check_due && !(self.has_failed_check && is_read_due) {
+            let result = self.check_segment(goal);
+            self.has_failed_check = matches!(result, Err(SealingError::Objects(_)));
+            if self.has_failed_check {
+                self.progress = Some(progress);
+                return result;
+            }
+            result?;
         }
-        if !self.is_read_due(&progress, goal) {
+        if !is_read_due {
             self.progress = Some(progress);
             return Ok(());
         }
@@ -226,7 +239,8 @@ impl SealingWorker {
             && !indexes.is_empty()
             && index >= self.stores.log.count_sealed_segments()
         {
-            progress.shard = Some(self.stores.shards.extend_shard(index, Position(0), indexes)?);
+            // After an error, the segment's check or its repair reports the missing shard.
+            progress.shard = self.stores.shards.extend_shard(index, Position(0), indexes).ok();
         }
         let Progress { encoder, input, .. } = self.progress.insert(progress);
         let positions = encoder.get_log_size() + 1..=encoder.get_stripe_end();
@@ -325,6 +339,8 @@ impl SealingWorker {
             (goal.control_state.get_configuration().number, goal.get_sealed_count());
         self.attested_seal = None;
         let Some(seal) = self.verify_segment(index, goal)? else {
+            // The segment is encoded again only once its shard can be started.
+            self.stores.shards.extend_shard(index, Position(0), goal.get_fragment_indexes())?;
             self.damaged_index = Some(index);
             return Err(SealingError::Damaged(index));
         };
