@@ -294,8 +294,8 @@ impl Ledger {
                     effects,
                 );
             }
-            LedgerMessage::UnverifiedEntries { range, runs } => {
-                self.route_entry_reply(&EntryReply { sender, range, runs });
+            LedgerMessage::UnverifiedEntries { range, runs, salvaged_runs } => {
+                self.route_entry_reply(&EntryReply { sender, range, runs, salvaged_runs });
             }
             LedgerMessage::SealingState(_) if !is_current => sources.record_history_failure(sender),
             LedgerMessage::SealingState(mut state) => {
@@ -349,7 +349,8 @@ impl Ledger {
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 sources.handle_refusal(request, sender, effects.now);
                 if let DataRequest::UnverifiedEntries(range) = request {
-                    self.route_entry_reply(&EntryReply { sender, range, runs: Vec::new() });
+                    let (runs, salvaged_runs) = Default::default();
+                    self.route_entry_reply(&EntryReply { sender, range, runs, salvaged_runs });
                 }
             }
         }

@@ -212,9 +212,12 @@ pub trait LedgerStore: Send {
         positions: RangeInclusive<Position>,
     ) -> Result<Vec<Position>, StoreError>;
 
-    /// Returns candidates for the ascending missing `positions`, from the records that have lost their
-    /// header. No checksum covers them, so no peer gets them.
-    fn salvage_entries(&self, _positions: &[Position]) -> Result<Vec<Entry>, StoreError> {
+    /// Reads the records of the missing positions `gap` that have lost their header, day or tag. Returns
+    /// the unverified candidates of each, the most probable first, by ascending position.
+    fn salvage_entries(
+        &self,
+        _gap: RangeInclusive<Position>,
+    ) -> Result<Vec<Vec<Entry>>, StoreError> {
         Ok(Vec::new())
     }
 

@@ -185,7 +185,12 @@ pub enum LedgerMessage {
     Evidence(Box<CommitCertificate>),
     /// Answers [`DataRequest::UnverifiedEntries`] with the sender's intact entries of `range`, as
     /// ascending runs with their first positions. Below [`MIN_FULL_REPLY_BYTES`] it has all of them.
-    UnverifiedEntries { range: PositionRange, runs: Vec<(Position, Payload)> },
+    /// `salvaged_runs` come from damaged records in the gaps, so an honest sender's can be wrong.
+    UnverifiedEntries {
+        range: PositionRange,
+        runs: Vec<(Position, Payload)>,
+        salvaged_runs: Vec<(Position, Payload)>,
+    },
     /// Answers [`DataRequest::Transition`]. A server that cannot reach one also sends it unasked.
     Transition(Box<Transition>),
     /// A control event of the sender, which has no DAG to propose it in (M11).
@@ -216,8 +221,8 @@ impl LedgerMessage {
                 Some((DataRequest::Entries(*range), chunk.entries.0.len()))
             }
             Self::DayProof { day, proof } => Some((DataRequest::DayProof(*day), proof.0.len())),
-            Self::UnverifiedEntries { range, runs } => {
-                let byte_count = runs.iter().map(|(_, entries)| entries.0.len()).sum();
+            Self::UnverifiedEntries { range, runs, salvaged_runs } => {
+                let byte_count = runs.iter().chain(salvaged_runs).map(|it| it.1.0.len()).sum();
                 Some((DataRequest::UnverifiedEntries(*range), byte_count))
             }
             Self::SealingState(_) => Some((DataRequest::SealingState, 0)),

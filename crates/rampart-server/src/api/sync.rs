@@ -70,6 +70,7 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
                 Some(LedgerMessage::UnverifiedEntries {
                     range,
                     runs: vec![(range.first, Payload(bytes))],
+                    salvaged_runs: Vec::new(),
                 })
             }
             _ => answer_mirror(log, epoch, message),

@@ -56,6 +56,11 @@ impl DetachedRecords {
         self.last_positions.get(&segment.get_first_position()).copied().unwrap_or_default()
     }
 
+    /// Returns the highest position of a detached record, or 0.
+    pub fn get_stored_size(&self) -> Position {
+        self.last_positions.values().copied().max().unwrap_or_default()
+    }
+
     /// Returns the first position of the oldest file with a record beyond `log_size`.
     pub fn find_first_file(&self, log_size: Position) -> Option<Position> {
         self.last_positions.iter().find(|(_, last)| **last > log_size).map(|(first, _)| *first)
@@ -126,7 +131,7 @@ impl DetachedRecords {
     ) -> io::Result<Option<StateSource>> {
         let (log_sizes, head_index) = (tip.get_log_size()..=max_size, tip.get_commit_index());
         // A recorded head beyond all records only proves a loss.
-        let stored_size = self.last_positions.values().fold(tip.get_log_size(), |a, b| a.max(*b));
+        let stored_size = self.get_stored_size().max(tip.get_log_size());
         let checkpoint = self.recorded_head.as_ref().map(|it| it.certificate.checkpoint);
         let mut found: Option<StateSource> = checkpoint
             .filter(|it| it.commit_index > head_index && it.log_size <= stored_size)

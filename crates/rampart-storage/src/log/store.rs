@@ -470,8 +470,11 @@ impl LedgerStore for LogStore {
         Ok(self.list_missing_positions(positions)?)
     }
 
-    fn salvage_entries(&self, positions: &[Position]) -> Result<Vec<Entry>, StoreError> {
-        self.read_headerless_entries(positions).map_err(convert_io_error)
+    fn salvage_entries(
+        &self,
+        gap: RangeInclusive<Position>,
+    ) -> Result<Vec<Vec<Entry>>, StoreError> {
+        Ok(self.salvage_gap(gap)?)
     }
 
     fn repair_entries(&mut self, candidates: &[Entry]) -> Result<Vec<Position>, StoreError> {

@@ -5,6 +5,7 @@ mod rewrite;
 mod salvage;
 
 pub(crate) use rewrite::{RewriteEnd, TEMPORARY_NAMES};
+pub(crate) use salvage::Neighbour;
 
 use super::offsets::{MAX_SLOT_COUNT, OffsetTable, Slot};
 use super::record::{FILE_HEADER_BYTES, Location, RecordCodec, RecordType, RecordWriter};

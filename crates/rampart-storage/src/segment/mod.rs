@@ -7,7 +7,7 @@ mod record;
 mod seal_index;
 
 pub(crate) use file::{
-    COLUMNS_PREFIX, POSTINGS_PREFIX, RewriteEnd, Segment, StateRow, TEMPORARY_NAMES,
+    COLUMNS_PREFIX, Neighbour, POSTINGS_PREFIX, RewriteEnd, Segment, StateRow, TEMPORARY_NAMES,
     format_file_name,
 };
 

@@ -32,6 +32,13 @@ pub(super) struct Record<'a> {
     pub payload: &'a [u8],
 }
 
+/// The fields of a header that may be damaged.
+pub(super) struct RecordHeader {
+    /// The position and the payload length, if it is the intact header of an entry.
+    pub entry: Option<(Position, usize)>,
+    pub payload_checksum: u32,
+}
+
 /// The file offset of a record in the high 40 bits, and its payload length. 0 is no location.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Location(pub u64);
@@ -114,6 +121,15 @@ impl RecordCodec {
     /// Returns whether `bytes` starts with a header that this segment's writer has produced.
     pub fn has_intact_header(&self, bytes: &[u8]) -> bool {
         bytes.get(..HEADER_BYTES).is_some_and(|it| self.compute_tag(it) == it[TAGGED_BYTES..])
+    }
+
+    /// Decodes the first [`HEADER_BYTES`] of `bytes`.
+    pub fn decode_header(&self, bytes: &[u8]) -> RecordHeader {
+        let is_entry = bytes[0] == RecordType::Entry as u8 && self.has_intact_header(bytes);
+        let mut fields = &bytes[1..];
+        let position = self.base_position + u64::from(fields.get_u32_le());
+        let entry = Some((position, fields.get_uint_le(3) as usize)).filter(|_| is_entry);
+        RecordHeader { entry, payload_checksum: fields.get_u32_le() }
     }
 
     /// Like [`Self::decode_record`], but fails with the required length if `bytes` is too short.

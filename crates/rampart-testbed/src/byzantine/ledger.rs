@@ -106,9 +106,10 @@ impl LyingLedger {
                 LedgerMessage::Entries { chunk, .. } | LedgerMessage::OldEntries { chunk, .. } => {
                     flip_last_bit(&mut chunk.entries)
                 }
-                LedgerMessage::UnverifiedEntries { runs, .. } => {
-                    runs.iter_mut().for_each(|(_, entries)| flip_last_bit(entries))
-                }
+                LedgerMessage::UnverifiedEntries { runs, salvaged_runs, .. } => runs
+                    .iter_mut()
+                    .chain(salvaged_runs)
+                    .for_each(|(_, entries)| flip_last_bit(entries)),
                 LedgerMessage::Fragments(reply) => {
                     let mut bytes = Payload(reply.fragments.as_bytes().to_vec().into());
                     flip_last_bit(&mut bytes);

@@ -1,6 +1,6 @@
 //! Logs become complete with different damage on every server, and beside unhelpful sources.
 
-use crate::federation::TestFederation;
+use crate::federation::{IMPORTED_ACCOUNT, TestFederation};
 use crate::network::Network;
 use crate::serving::{corrupt_event, locate_signature};
 use rampart_core::ledger::UnrepairedRange;
@@ -271,7 +271,7 @@ fn time_block_repair(
             *message = LedgerMessage::Unavailable(DataRequest::UnverifiedEntries(*range));
             Some(Duration::from_millis(10))
         }
-        LedgerMessage::UnverifiedEntries { range, runs }
+        LedgerMessage::UnverifiedEntries { range, runs, .. }
             if sender == 3 && last_server == LastServer::Oversizing =>
         {
             let bytes = large_entry.repeat(range.get_entry_count().min(20) as usize);
@@ -510,8 +510,9 @@ fn time_assembly_of_scattered_groups(
     }
     network.link_model = Box::new(move |sender, _, message| match message {
         _ if sender < honest_count || !has_liars => Some(Duration::from_millis(10)),
-        LedgerMessage::UnverifiedEntries { runs, .. } => {
+        LedgerMessage::UnverifiedEntries { runs, salvaged_runs, .. } => {
             alter_runs(&id, runs, |entries| entries.reverse());
+            alter_runs(&id, salvaged_runs, |entries| entries[0].day = Day(1));
             Some(Duration::from_millis(10))
         }
         LedgerMessage::Entries { .. } => None,
@@ -578,15 +579,42 @@ fn time_assembly_with_damaged_coins(server_count: usize, day_count: u32) -> Dura
 }
 
 #[test]
-#[should_panic(expected = "known issue repair-03")]
 fn scattered_groups_without_a_header_are_assembled() {
-    let duration = time_assembly_of_scattered_groups(4, 1, true, true);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "control with headers: {duration:?}");
-    // The upper bound: lost headers must not block a repair if every honest server has each group.
-    let duration = time_assembly_of_scattered_groups(4, 3, true, false);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "regression with 3 copies: {duration:?}");
-    let duration = time_assembly_of_scattered_groups(4, 1, true, false);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue repair-03: {duration:?}");
+    for (server_count, copy_count) in [(4, 3), (4, 1), (7, 1), (10, 7)] {
+        let duration = time_assembly_of_scattered_groups(server_count, copy_count, true, false);
+        assert!(duration < BLOCK_REPAIR_TIMEOUT, "{copy_count} of {server_count}: {duration:?}");
+    }
+}
+
+/// Of four entries with a wrong day and verdict, the first has also lost its header.
+#[test]
+fn sole_server_recomputes_corrupt_days_and_verdicts() {
+    for has_manifest in [false, true] {
+        let mut federation = TestFederation::start(1, 1);
+        federation.finish_day();
+        let events =
+            [EventKind::Vote, EventKind::Registration, EventKind::Post, EventKind::Registration]
+                .map(|kind| federation.create_event(IMPORTED_ACCOUNT + 1, kind));
+        federation.commit(&events);
+        federation.commit_votes(4, 100);
+        let (expected, network) = (federation.read_log(0), &mut federation.network);
+        network.stop(0);
+        let disk = &network.servers[0].disk;
+        for (name, offset) in events.iter().map(|event| locate_signature(disk, event)) {
+            disk.flip_bit(&name, 8 * (offset - 57) + 1);
+            disk.flip_bit(&name, 8 * (offset - 53));
+        }
+        destroy_header(disk, &events);
+        if !has_manifest {
+            remove_manifest_and_fingerprints(disk);
+        }
+        network.start(0);
+        let positions = Position(1)..=Position(expected.len() as u64);
+        network.run_until(|network| {
+            let entries = network.get_process(0).log.read_entries(positions.clone(), usize::MAX);
+            entries.is_ok_and(|entries| entries == expected)
+        });
+    }
 }
 
 #[test]

@@ -113,19 +113,14 @@ impl Copies {
         self.by_position.values().map(|copies| select_copy(copies, voters)).collect()
     }
 
-    /// Like [`Self::select_by_plurality`], but `own_copies` replace or complete those of `voters`.
-    pub fn list_copies_with_own(
-        &self,
-        voters: ServerSet,
-        own_copies: &BTreeMap<Position, Bytes>,
-        prefers_own: bool,
-    ) -> Option<Vec<(Position, Bytes)>> {
-        let select = |(position, copies): (&Position, &Vec<EntryCopy>)| {
-            let own = own_copies.get(position);
-            let other = select_copy(copies, voters).map(|index| &copies[index as usize].bytes);
-            Some((*position, if prefers_own { own.or(other) } else { other.or(own) }?.clone()))
-        };
-        self.by_position.iter().map(select).collect()
+    pub fn is_empty(&self) -> bool {
+        self.byte_count == 0
+    }
+
+    /// Returns the copy of `position` that most of `voters` have sent.
+    pub fn find_copy(&self, position: Position, voters: ServerSet) -> Option<&Bytes> {
+        let copies = self.by_position.get(&position)?;
+        select_copy(copies, voters).map(|index| &copies[index as usize].bytes)
     }
 
     /// Returns the distinct selections of `voters` without one of them.

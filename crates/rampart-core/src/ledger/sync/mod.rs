@@ -9,6 +9,7 @@ mod order_proofs;
 mod peer_poll;
 mod repair;
 mod reply_delays;
+mod salvage;
 mod serving;
 mod sources;
 

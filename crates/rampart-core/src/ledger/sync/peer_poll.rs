@@ -18,6 +18,7 @@ pub(in crate::ledger) struct EntryReply {
     pub range: PositionRange,
     /// Empty in a refusal.
     pub runs: Vec<(Position, Payload)>,
+    pub salvaged_runs: Vec<(Position, Payload)>,
 }
 
 pub(in crate::ledger) struct PeerPoll {
@@ -70,18 +71,31 @@ impl PeerPoll {
     ) -> Result<(Vec<Entry>, Option<Position>), ReplyError> {
         self.requests.remove(&reply.sender);
         self.answered_peers.insert(reply.sender);
-        let (mut range, mut entries, mut byte_count) = (reply.range, Vec::new(), 0);
-        for &(first, ref payload) in &reply.runs {
+        let entries = self.decode_runs(reply.range, &reply.runs)?;
+        // A peer cannot prolong the poll with small replies.
+        let byte_count: usize = reply.runs.iter().map(|(_, payload)| payload.0.len()).sum();
+        let last_entry = entries.last().filter(|_| byte_count >= MIN_FULL_REPLY_BYTES);
+        let next_position = last_entry.map(|entry| entry.position + 1);
+        Ok((entries, next_position))
+    }
+
+    /// Returns the entries of `runs`, which must ascend within `range`.
+    pub fn decode_runs(
+        &self,
+        mut range: PositionRange,
+        runs: &[(Position, Payload)],
+    ) -> Result<Vec<Entry>, ReplyError> {
+        let mut entries = Vec::new();
+        for &(first, ref payload) in runs {
             if first < range.first {
                 return Err(ReplyError::RunPosition { actual: first, minimum: range.first });
             }
             let run =
                 decode_entries(&self.federation_id, PositionRange { first, ..range }, payload)?;
-            (range.first, byte_count) = (first + run.len() as u64, byte_count + payload.0.len());
+            range.first = first + run.len() as u64;
             entries.extend(run);
         }
-        // A peer cannot prolong the poll with small replies.
-        Ok((entries, (byte_count >= MIN_FULL_REPLY_BYTES).then_some(range.first)))
+        Ok(entries)
     }
 
     /// Returns whether each of `reachable_peers` has answered or timed out.

@@ -7,6 +7,7 @@ use super::Sources;
 use super::chunk::ReplyError;
 use super::copies::Copies;
 use super::peer_poll::{EntryReply, PeerPoll};
+use super::salvage::Candidates;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{LedgerConfig, StoreError, UnrepairedRange};
@@ -33,8 +34,16 @@ struct Attempt {
     copies: Copies,
     /// The stubs with a withheld body, until too many peers have sent them to be liars (E2).
     withheld_copies: Copies,
+    /// The payloads of the peers' damaged records. A wrong one is no evidence against its sender.
+    salvaged_copies: Copies,
     /// For each reply since the last poll, its sender and the copies that no earlier one had.
     new_replies: Vec<(ServerIndex, Vec<(Position, Bytes)>)>,
+}
+
+fn encode_entry(entry: &Entry) -> Bytes {
+    let mut bytes = Vec::new();
+    entry.encode_into(&mut bytes);
+    bytes.into()
 }
 
 impl Attempt {
@@ -52,15 +61,19 @@ impl Attempt {
         let (policy, mut new_copies) = (log.get_body_policy(), Vec::new());
         policy.drop_bodies(&mut entries);
         for entry in entries {
-            let mut bytes = Vec::new();
-            entry.encode_into(&mut bytes);
+            let bytes = encode_entry(&entry);
             if policy.is_withheld(&entry) && !log.store.is_erased(&entry.get_id()) {
                 self.withheld_copies.insert_copy(reply.sender, entry.position, &bytes);
             } else if self.copies.insert_copy(reply.sender, entry.position, &bytes) {
-                new_copies.push((entry.position, bytes.into()));
+                new_copies.push((entry.position, bytes));
             }
         }
         self.new_replies.push((reply.sender, new_copies));
+        let mut entries = self.peers.decode_runs(reply.range, &reply.salvaged_runs)?;
+        policy.drop_bodies(&mut entries);
+        for entry in entries.iter().filter(|entry| !policy.is_withheld(entry)) {
+            self.salvaged_copies.insert_copy(reply.sender, entry.position, &encode_entry(entry));
+        }
         if let Some(first) = next_position {
             self.peers.send_request(reply.sender, self.copies.iter_missing(first), effects);
         }
@@ -111,29 +124,24 @@ impl Attempt {
         Ok(())
     }
 
-    /// Offers this server's payloads without a header, alone and together with the peers' copies.
+    /// Offers the payloads of damaged records, alone and together with the peers' intact copies.
     fn store_salvaged_entries(
         &mut self,
         log: &mut Log,
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
-        let positions: Vec<_> = self.copies.iter_missing(Position(0)).collect();
-        let mut entries =
-            ignore_read_error(log.store.salvage_entries(&positions)).unwrap_or_default();
-        if entries.is_empty() {
-            return Ok(());
+        let (positions, policy) =
+            (Vec::from_iter(self.copies.iter_missing(Position(0))), log.get_body_policy());
+        let mut own = BTreeMap::new();
+        for gap in positions.chunk_by(|first, second| *first + 1 == *second) {
+            let result = log.store.salvage_entries(gap[0]..=gap[gap.len() - 1]);
+            for mut entries in ignore_read_error(result).unwrap_or_default() {
+                entries.chunks_mut(1).for_each(|it| policy.drop_bodies(it));
+                own.insert(entries[0].position, entries.iter().map(encode_entry).collect());
+            }
         }
-        log.get_body_policy().drop_bodies(&mut entries);
-        let encode = |entry: &Entry| {
-            let mut bytes = Vec::new();
-            entry.encode_into(&mut bytes);
-            (entry.position, Bytes::from(bytes))
-        };
-        let (own_copies, voters) = (entries.iter().map(encode).collect(), self.peers.asked_peers);
-        let mut selections = BTreeSet::from([Vec::from_iter(BTreeMap::clone(&own_copies))]);
-        for prefers_own in [false, true] {
-            selections.extend(self.copies.list_copies_with_own(voters, &own_copies, prefers_own));
-        }
+        let candidates = Candidates { intact: &self.copies, salvaged: &self.salvaged_copies, own };
+        let selections = candidates.list_selections(self.peers.asked_peers);
         selections.into_iter().try_for_each(|it| self.store_candidates(it, log, effects))
     }
 
@@ -293,6 +301,7 @@ impl Repair {
                 backoff.get_delay(self.request_timeout),
             ),
             withheld_copies: Copies::new(positions.clone()),
+            salvaged_copies: Copies::new(positions.clone()),
             copies: Copies::new(positions),
             new_replies: Vec::new(),
         })

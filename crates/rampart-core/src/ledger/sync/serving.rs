@@ -12,6 +12,11 @@ use crate::protocol::{
 };
 use rampart_types::{ControlSummary, Epoch, Position, ServerIndex};
 
+/// The part of a reply that is reserved for salvaged entries.
+const MAX_SALVAGED_BYTES: usize = 256 << 10;
+/// The missing positions after which a reply examines no further gap.
+const MAX_SALVAGED_COUNT: u64 = 1 << 12;
+
 pub(in crate::ledger) struct Serving {
     /// Twice the size that equal peers request.
     max_chunk_bytes: usize,
@@ -31,7 +36,13 @@ impl Serving {
         request: DataRequest,
         effects: &mut Effects,
     ) {
-        let reply = read_reply(&*log.store, log.get_epoch(), request, self.max_chunk_bytes);
+        let (store, chunk_bytes) = (&*log.store, self.max_chunk_bytes);
+        let reply = match request {
+            DataRequest::UnverifiedEntries(range) => {
+                read_unverified_entries(store, range, chunk_bytes, |it| salvage_runs(log, it))
+            }
+            _ => read_reply(store, log.get_epoch(), request, chunk_bytes),
+        };
         let reply = ignore_read_error(reply).flatten();
         let answer = reply.as_ref().and_then(LedgerMessage::get_answered_request);
         let byte_count = answer.map_or(0, |(_, byte_count)| byte_count);
@@ -57,6 +68,55 @@ pub fn answer_mirror(
     }
 }
 
+/// Returns the intact entries of `range`, and what `salvage_gaps` finds between them.
+fn read_unverified_entries(
+    log: &(impl ServedLog + ?Sized),
+    range: PositionRange,
+    chunk_bytes: usize,
+    salvage_gaps: impl FnOnce(Vec<PositionRange>) -> Vec<(Position, Payload)>,
+) -> Result<Option<LedgerMessage>, StoreError> {
+    let max_bytes = chunk_bytes.min(MAX_CHUNK_BYTES - MAX_SALVAGED_BYTES);
+    let (mut runs, mut gaps, mut first) = (Vec::new(), Vec::new(), range.first);
+    for run in log.read_intact_entries(range.first..=range.last, max_bytes)? {
+        gaps.push(PositionRange { first, last: run.first_position - 1 });
+        first = run.first_position + run.entry_count;
+        runs.push((run.first_position, Payload(run.bytes.into())));
+    }
+    if runs.iter().map(|(_, payload)| payload.0.len()).sum::<usize>() < max_bytes {
+        gaps.push(PositionRange { first, ..range });
+    }
+    gaps.retain(|gap| gap.first <= gap.last);
+    let salvaged_runs = salvage_gaps(gaps);
+    let is_empty = runs.is_empty() && salvaged_runs.is_empty();
+    Ok((!is_empty).then_some(LedgerMessage::UnverifiedEntries { range, runs, salvaged_runs }))
+}
+
+/// Returns the most probable candidate of each damaged record in `gaps`, without erased bodies.
+fn salvage_runs(log: &Log, gaps: Vec<PositionRange>) -> Vec<(Position, Payload)> {
+    let (mut runs, mut byte_count, mut position_count) = (Vec::new(), 0, 0u64);
+    for PositionRange { first, last } in gaps {
+        let candidates = ignore_read_error(log.store.salvage_entries(first..=last));
+        let mut entries =
+            Vec::from_iter(candidates.into_iter().flatten().map(|mut it| it.remove(0)));
+        entries.retain(|entry| !log.store.is_erased(&entry.get_id()));
+        log.get_body_policy().drop_bodies(&mut entries);
+        for entry in entries {
+            let mut bytes = Vec::new();
+            entry.encode_into(&mut bytes);
+            byte_count += bytes.len();
+            if byte_count > MAX_SALVAGED_BYTES {
+                return runs;
+            }
+            runs.push((entry.position, Payload(bytes.into())));
+        }
+        position_count = position_count.saturating_add(last.0 - first.0).saturating_add(1);
+        if position_count >= MAX_SALVAGED_COUNT {
+            break;
+        }
+    }
+    runs
+}
+
 fn read_reply(
     log: &(impl ServedLog + ?Sized),
     epoch: Epoch,
@@ -77,10 +137,7 @@ fn read_reply(
             None
         }
         DataRequest::UnverifiedEntries(range) => {
-            let runs = log.read_intact_entries(range.first..=range.last, chunk_bytes)?;
-            let runs = runs.into_iter().map(|it| (it.first_position, Payload(it.bytes.into())));
-            (runs.len() > 0)
-                .then(|| LedgerMessage::UnverifiedEntries { range, runs: runs.collect() })
+            read_unverified_entries(log, range, chunk_bytes, |_| Vec::new())?
         }
         DataRequest::Head => state.map(|state| LedgerMessage::Head(Box::new(state))),
         DataRequest::Entries(range) => read_chunk(log, head, epoch, range, chunk_bytes)?

@@ -2,16 +2,18 @@
 
 use super::LogStore;
 use crate::error::{LogResult, ignore_corruption};
-use crate::segment::{RunCollector, Segment};
+use crate::segment::{Neighbour, RunCollector, Segment};
 use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{CertifiedState, Digest, Entry, Position};
+use rampart_types::{CertifiedState, Day, Digest, Entry, Position};
 use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 /// The entry bytes that a search for missing positions holds at once.
 const MAX_SEARCHED_BYTES: usize = 1 << 20;
 /// The limit on the result of [`LogStore::list_missing_positions`].
 const MAX_MISSING_COUNT: usize = 1 << 18;
+/// The positions at each end of a gap whose records are salvaged.
+const MAX_SALVAGED_COUNT: u64 = 1 << 12;
 
 impl LogStore {
     /// Durably stores unverified `entries`, which ascend, and `states` beyond the head. The log takes
@@ -133,23 +135,51 @@ impl LogStore {
         Ok(stored_positions)
     }
 
-    /// Returns the unverified entries of the missing `positions` whose records lack only their header.
-    pub(super) fn read_headerless_entries(&self, positions: &[Position]) -> io::Result<Vec<Entry>> {
-        let (federation_id, mut entries) = (&self.federation_id, Vec::new());
-        for run in positions.chunk_by(|first, second| *first + 1 == *second) {
-            let mut previous_end = None;
-            for position in run {
-                let segment = self.select_segment(*position)?;
-                let Some((entry, end)) =
-                    segment.salvage_entry(federation_id, *position, previous_end)?
-                else {
-                    break;
+    /// See [`rampart_core::ledger::LedgerStore::salvage_entries`]. It follows the records from the
+    /// start of `gap`, and then from its end.
+    pub(super) fn salvage_gap(&self, gap: RangeInclusive<Position>) -> LogResult<Vec<Vec<Entry>>> {
+        let first = self.log.segments.get_first_position().max(*gap.start());
+        let last = self.tip.get_log_size().max(self.detached.get_stored_size()).min(*gap.end());
+        let mut found = BTreeMap::<_, Vec<Entry>>::new();
+        for is_forward in [true, false].into_iter().filter(|_| first <= last) {
+            let outer_position = if is_forward { first - 1 } else { last + 1 };
+            let run = self.read_runs(outer_position..=outer_position, 1)?.pop();
+            let entries =
+                run.map(|it| self.log.segments.decode_entries(outer_position, it.bytes.into()));
+            let (mut adjacent, mut offset) =
+                (entries.transpose()?.and_then(|mut it| it.pop()), None);
+            for index in 0..(last.0 - first.0 + 1).min(MAX_SALVAGED_COUNT) {
+                let (position, neighbour) = match is_forward {
+                    true => (first + index, Neighbour::Previous(offset)),
+                    false => (last - index, Neighbour::Next(offset)),
                 };
-                entries.push(entry);
-                previous_end = Some(end);
+                if found.contains_key(&position) {
+                    break;
+                }
+                let compute_day = |is_day_end: bool| match (&adjacent, is_forward) {
+                    (None, _) => (position == Position(1)).then_some(Day(0)),
+                    (Some(it), true) => {
+                        it.day.0.checked_add(it.get_event().is_none().into()).map(Day)
+                    }
+                    (Some(it), false) => it.day.0.checked_sub(is_day_end.into()).map(Day),
+                };
+                let segment = self.select_segment(position)?;
+                let record = segment.salvage_record(
+                    &self.federation_id,
+                    position,
+                    neighbour,
+                    compute_day,
+                )?;
+                offset = record.as_ref().map(|it| match is_forward {
+                    true => it.offsets.end,
+                    false => it.offsets.start,
+                });
+                let candidates = record.map(|it| it.candidates).unwrap_or_default();
+                adjacent = candidates.first().cloned();
+                found.extend(adjacent.is_some().then_some((position, candidates)));
             }
         }
-        Ok(entries)
+        Ok(found.into_values().collect())
     }
 
     fn select_segment(&self, position: Position) -> io::Result<Arc<Segment>> {
