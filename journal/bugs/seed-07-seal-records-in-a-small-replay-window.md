@@ -1,11 +1,14 @@
 # seed-07: a liar's load delays sealing if the replay window is very small
 
 Open, and shown only in the simulator, whose `--pruning` draws a `replay_window` of at most 100.
-`simulate --seeds 118 --pruning --servers 4` fails with a stall: 45 segments are sealed after 219 s. Commits continue.
+Before the mitigation, `simulate --seeds 118 --pruning --servers 4` failed with a stall: 45 segments are sealed after 219 s. Commits continue.
 
 **Cause.** A liar with `batch-for-two,exceed-limits` adds about 300 entries a second, so the log advances by one window in a third of a second.
-A `seal` record expires one window after its server's served position, and the simulator retries it after 40 round intervals.
+A `seal` record expires one window after its server's served position, and the simulator retried it after 40 round intervals.
 Without the seed's faults, 15 s give 4 seals with a window of 100, and 39 with one of 1,000. Expiry is inferred from that control; single records were not traced.
+
+**Mitigation.** `RecordSubmitter` repeats a record as soon as the log has passed its expiry position, and the simulator's `seal` records now use it. The 4 seals become 16, which confirms the cause.
+The rest needs a longer validity: a record is ordered only if that takes less than the time in which the log grows by one window.
 
 **Test.** `seeds::sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window` compares those two runs, and is expected to fail.
 

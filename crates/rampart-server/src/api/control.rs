@@ -71,7 +71,10 @@ impl ControlQuotas {
 pub(super) async fn submit_own_records(api: &Arc<Api>) {
     let handle = &api.handle;
     // A `current` server has its events certified within one freshness bound.
-    let mut submitter = RecordSubmitter::new(2 * handle.get_config().get_freshness_bound());
+    let mut submitter = RecordSubmitter::new(
+        2 * handle.get_config().get_freshness_bound(),
+        handle.get_federation().get_parameters().replay_window,
+    );
     loop {
         tokio::time::sleep(RECORD_POLL_INTERVAL).await;
         // No DAG takes them any more, so their clients must turn to a member (M9).
@@ -85,8 +88,11 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
         let Some((state, signer)) = handle.get_control_state().zip(handle.get_signer()) else {
             continue;
         };
-        let records =
-            submitter.select_due_records(list_missing_records(handle, &state), read_clock());
+        let records = submitter.select_due_records(
+            list_missing_records(handle, &state),
+            label.committed_position,
+            read_clock(),
+        );
         if records.is_empty() {
             continue;
         }

@@ -4,7 +4,7 @@ use super::scenario::{choose, create_random};
 use super::switches::RETRY_ROUND_COUNT;
 use super::{Scenario, Simulation};
 use rampart_core::consensus::{Admission, ConsensusInput};
-use rampart_core::ledger::sealing::ShardStore;
+use rampart_core::ledger::{control::RecordSubmitter, sealing::ShardStore};
 use rampart_storage::{DirectoryStore, LogReader};
 use rampart_types::fragments::VerifiedFragments;
 use rampart_types::{Entry, Seal, ServerIndex, ServerSet};
@@ -53,22 +53,18 @@ impl Simulation {
             seal.table_digest.0[0] ^= u8::from(self.scenario.liars.contains_key(&server));
             let state = view.control_state.as_ref()?;
             let member = state.get_configuration().members.iter().find(|it| it.id == member_id)?;
-            Some((
-                seal.segment_index,
-                state.find_missing_seal_record(&member.identity_key, (number, seal))?,
-            ))
+            state.find_missing_seal_record(&member.identity_key, (number, seal))
         };
         let records: Vec<_> =
             view.ledger.sealing.iter_attested_seals().filter_map(find_record).collect();
-        let (now, interval) = (self.get_time(), self.scenario.consensus_config.round_interval);
-        for (index, record) in records {
-            let retries = &mut self.get_process(server).view.seal_retries;
-            if retries.get(&index).is_none_or(|(time, other)| *time <= now || *other != record) {
-                retries.insert(index, (now + interval * RETRY_ROUND_COUNT, record.clone()));
-                // Like the server, this skips admission, and relies on the retry.
-                let events = self.sign_record(server, &record).into_iter().collect();
-                self.push_consensus_input(server, ConsensusInput::Submit(events));
-            }
+        let (log_size, now) = (view.get_served_size(), self.get_time());
+        let timeout = self.scenario.consensus_config.round_interval * RETRY_ROUND_COUNT;
+        let new_submitter = RecordSubmitter::new(timeout, self.scenario.parameters.replay_window);
+        let submitter = self.get_process(server).view.seal_submitter.get_or_insert(new_submitter);
+        for record in submitter.select_due_records(records, log_size, now) {
+            // Like the server, this skips admission, and relies on the retry.
+            let events = self.sign_record(server, &record).into_iter().collect();
+            self.push_consensus_input(server, ConsensusInput::Submit(events));
         }
     }
 

@@ -100,8 +100,8 @@ pub struct ProcessView {
     pub fresh_at: Option<Duration>,
     /// When the server next submits its automatic record, and which one it submitted last.
     pub record_retry: Option<(Duration, rampart_types::Record)>,
-    /// The same for its `seal` record.
-    pub seal_retries: std::collections::BTreeMap<u64, (Duration, rampart_types::Record)>,
+    /// Decides when it submits its `seal` records.
+    pub seal_submitter: Option<rampart_core::ledger::control::RecordSubmitter>,
     /// The answers to reads of pruned stripes.
     pub stripes: std::collections::BTreeMap<
         Position,

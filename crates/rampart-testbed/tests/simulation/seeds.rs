@@ -211,7 +211,7 @@ fn sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window() {
         simulation.get_sealed_count()
     };
     let [sealed_count, control_count] = [100, 1000].map(count_sealed_segments);
-    assert!(sealed_count > 0 && control_count >= 20, "{sealed_count} and {control_count} seals");
+    assert!(sealed_count >= 10 && control_count >= 20, "{sealed_count} and {control_count} seals");
     assert!(
         2 * sealed_count >= control_count,
         "known issue seed-07: {sealed_count} seals, and {control_count} in the control"

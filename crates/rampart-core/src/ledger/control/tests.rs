@@ -237,15 +237,26 @@ fn digest_after_every_kind_of_record_is_pinned() {
 
 #[test]
 fn submitter_repeats_a_missing_record_with_a_growing_timeout() {
-    let mut submitter = RecordSubmitter::new(Duration::from_secs(1));
+    let mut submitter = RecordSubmitter::new(Duration::from_secs(1), 100);
     let record = Record::Vote { proposal_id: EventId::default(), is_yes: true };
     let mut is_submitted = |second: u64, is_missing: bool| {
         let missing = is_missing.then(|| record.clone());
-        !submitter.select_due_records(missing, Duration::from_secs(second)).is_empty()
+        !submitter.select_due_records(missing, Position(0), Duration::from_secs(second)).is_empty()
     };
     let seconds: Vec<_> = (0..200).filter(|second| is_submitted(*second, true)).collect();
     assert_eq!(seconds, [0, 1, 3, 7, 15, 31, 63, 127, 191]);
     // Another process undoes the record at once, and then much later.
     let polls = [(200, false), (201, true), (300, false), (301, true), (302, true)];
     assert_eq!(polls.map(|it| is_submitted(it.0, it.1)), [false, false, false, true, true]);
+}
+
+#[test]
+fn submitter_repeats_an_expired_record_at_once() {
+    let mut submitter = RecordSubmitter::new(Duration::from_secs(1), 100);
+    let record = Record::Vote { proposal_id: EventId::default(), is_yes: true };
+    let is_submitted = |log_size: &u64| {
+        let missing = [record.clone()];
+        !submitter.select_due_records(missing, Position(*log_size), Duration::ZERO).is_empty()
+    };
+    assert_eq!(Vec::from_iter((5..300).filter(is_submitted)), [5, 105, 205]);
 }

@@ -36,9 +36,10 @@ pub(super) struct RecordSender {
 
 impl RecordSender {
     pub fn new(context: Context, request_timeout: Duration, seed: [u8; 32]) -> Self {
+        let replay_window = context.federation.get_parameters().replay_window;
         Self {
             context,
-            submitter: RecordSubmitter::new(request_timeout * 2),
+            submitter: RecordSubmitter::new(request_timeout * 2, replay_window),
             random: ChaCha8Rng::from_seed(seed),
             recent_events: VecDeque::new(),
             unused_bucket: TokenBucket::new(
@@ -65,8 +66,11 @@ impl RecordSender {
         if relays.is_some_and(|it| it.is_empty()) {
             return;
         }
-        let due_records =
-            self.submitter.select_due_records(records.iter().map(|it| it.1.clone()), effects.now);
+        let due_records = self.submitter.select_due_records(
+            records.iter().map(|it| it.1.clone()),
+            log.get_head().log_size,
+            effects.now,
+        );
         let federation = &self.context.federation;
         let expiry_position = log.get_head().log_size + federation.get_parameters().replay_window;
         let events =
