@@ -7,9 +7,11 @@ use crate::{LogReport, Migration, MigrationError};
 use rampart_core::ledger::LedgerStore;
 use rampart_storage::{AccountFile, DirectorySecret, Disk, LogStore, open_log};
 use rampart_types::{CertifiedState, Entry, Position, merkle::MerkleFrontier};
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 const READ_BACK_BYTES: usize = 4 << 20;
+/// The limit on the remains of damaged frames, which stay in memory until the end of the log.
+const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
 
 /// Converts `log` into `destination`, where it continues an earlier call. Only a final conversion
 /// also stores the records behind a gap, because a running server may still repair that.
@@ -40,6 +42,8 @@ pub(crate) fn convert_log(
         verified_size,
         state_offset: None,
         unsynced_bytes: 0,
+        unconfirmed_entries: BTreeMap::new(),
+        unconfirmed_bytes: 0,
     };
     log.read_batches(migration, start_offset, |batch| {
         writer.write_batch(batch)?;
@@ -55,11 +59,12 @@ pub(crate) fn convert_log(
     writer.record_progress()?;
     let (has_gap, last_entries) = (writer.assembler.has_gap(), writer.assembler.detach_entries());
     writer.import_records(last_entries, &[])?;
-    let LogWriter { mut store, assembler, .. } = writer;
+    let LogWriter { mut store, assembler, unconfirmed_entries, .. } = writer;
     if has_gap {
         // Another old file may have filled the gap. A start appends every complete block.
         drop(store);
         store = open_store()?;
+        store.import_unconfirmed_entries(&Vec::from_iter(unconfirmed_entries.into_values()))?;
     }
     Ok(log.create_report(store.get_head(), &assembler))
 }
@@ -74,11 +79,20 @@ struct LogWriter<'a> {
     /// The offset of an old state frame up to which `store` has every block.
     state_offset: Option<u64>,
     unsynced_bytes: u64,
+    /// They let the servers repair a frame that is damaged on all of them.
+    unconfirmed_entries: BTreeMap<Position, Entry>,
+    unconfirmed_bytes: usize,
 }
 
 impl LogWriter<'_> {
     fn write_batch(&mut self, batch: Batch) -> Result<(), MigrationError> {
         let (mut detached_entries, mut detached_states) = (Vec::new(), Vec::new());
+        for entry in batch.unconfirmed_entries.into_iter().filter(|_| self.is_final) {
+            self.unconfirmed_bytes += entry.get_encoded_length();
+            if self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+                self.unconfirmed_entries.insert(entry.position, entry);
+            }
+        }
         for record in batch.records {
             match self.assembler.add_record(record) {
                 Output::Nothing => {}

@@ -9,6 +9,7 @@ mod directory;
 mod frame;
 mod old_log;
 mod payload_store;
+mod remains;
 mod scanner;
 mod wal;
 

@@ -7,7 +7,7 @@ use crate::assembler::BlockAssembler;
 use crate::directory::{is_payload_file, parse_detached_offset, parse_offset};
 use crate::frame::{FrameHeader, LogSalt};
 use crate::{LogReport, Migration, MigrationError, Progress};
-use crate::{payload_store::PayloadStore, scanner::FrameScanner};
+use crate::{payload_store::PayloadStore, remains::find_remaining_entries, scanner::FrameScanner};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rampart_storage::checksum::{compute_file_seed, read_file, read_sealed_file, strip_checksum};
@@ -30,6 +30,8 @@ pub(crate) enum Record {
 
 pub(crate) struct Batch {
     pub records: Vec<Record>,
+    /// What remains of its damaged frames.
+    pub unconfirmed_entries: Vec<Entry>,
     pub byte_count: u64,
     /// The offset of its last state frame that is in a segment.
     pub state_offset: Option<u64>,
@@ -148,6 +150,7 @@ impl OldLog {
         offset: &mut u64,
     ) -> io::Result<Batch> {
         let (mut frames, mut byte_count, mut is_damaged) = (Vec::new(), 0, false);
+        let (federation_id, mut unconfirmed_entries) = (&migration.federation.id, Vec::new());
         while *offset < file.offsets.end
             && byte_count <= migration.config.flush_bytes / BATCHES_PER_FLUSH
         {
@@ -159,18 +162,26 @@ impl OldLog {
             is_damaged |= header.offset != *offset || contents.is_none();
             *offset = header.get_end_offset();
             byte_count += contents.as_ref().map_or(0, Bytes::len) as u64;
+            if contents.is_none() && !header.is_state() {
+                let payload = scanner.read_unchecked_payload(&header)?;
+                byte_count += payload.len() as u64;
+                unconfirmed_entries.extend(find_remaining_entries(
+                    (federation_id, &self.verifier),
+                    &self.payloads,
+                    (&header, payload),
+                )?);
+            }
             frames.extend(contents.map(|contents| (header, contents)));
         }
         let last_state = frames.iter().rfind(|(header, _)| header.is_state() && !file.is_detached);
         let (state_offset, frame_count) = (last_state.map(|it| it.0.offset), frames.len());
-        let federation_id = &migration.federation.id;
         let records: Vec<_> = (frames.into_par_iter())
             .filter_map(|(header, contents)| decode_record(federation_id, &header, contents))
             .collect();
         if is_damaged || records.len() < frame_count {
             self.damaged_names.borrow_mut().insert(file.name.clone());
         }
-        Ok(Batch { records, byte_count, state_offset })
+        Ok(Batch { records, unconfirmed_entries, byte_count, state_offset })
     }
 
     /// Returns the encoded state or entries of a frame, or `None` if they are damaged.

@@ -64,7 +64,13 @@ impl PayloadStore {
             let length = payload.len().checked_sub(size_of::<u16>() * entry_count as usize);
             return Ok(length.map(|length| payload.slice(..length)));
         }
-        let frame = borsh::from_slice::<SharedFrame>(&payload).ok().filter(|frame| {
+        let entries = self.read_shared_entries(&payload)?;
+        Ok(entries.and_then(|(entries, is_intact)| is_intact.then_some(entries)))
+    }
+
+    /// Returns the encoded entries to which `payload` refers, and whether their events are intact.
+    pub fn read_shared_entries(&self, payload: &[u8]) -> io::Result<Option<(Bytes, bool)>> {
+        let frame = borsh::from_slice::<SharedFrame>(payload).ok().filter(|frame| {
             frame.runs.iter().map(|run| u64::from(run.length)).sum::<u64>() <= MAX_FRAME_EVENT_BYTES
         });
         let Some(frame) = frame else { return Ok(None) };
@@ -72,7 +78,9 @@ impl PayloadStore {
         for run in &frame.runs {
             events.extend(self.read_bytes(run.offset, run.length.into())?);
         }
-        Ok(frame.build_entries(&events).filter(|_| compute_checksum(&events, 0) == frame.checksum))
+        Ok(frame
+            .build_entries(&events)
+            .map(|it| (it, compute_checksum(&events, 0) == frame.checksum)))
     }
 }
 

@@ -67,9 +67,13 @@ impl<'a> FrameScanner<'a> {
 
     /// Returns `None` if the payload is torn or corrupt.
     pub fn read_payload(&mut self, header: &FrameHeader) -> io::Result<Option<Bytes>> {
-        let length = MAX_PAYLOAD_BYTES.min(header.payload_length as usize);
-        let payload = self.read_bytes(header.offset + HEADER_BYTES as u64, length)?;
+        let payload = self.read_unchecked_payload(header)?;
         Ok((compute_checksum(&payload, 0) == header.payload_checksum).then_some(payload))
+    }
+
+    pub fn read_unchecked_payload(&mut self, header: &FrameHeader) -> io::Result<Bytes> {
+        let length = MAX_PAYLOAD_BYTES.min(header.payload_length as usize);
+        self.read_bytes(header.offset + HEADER_BYTES as u64, length)
     }
 
     /// Fills `found_headers`. The entry frames of formats 2 and 3 have no salt, and count if their

@@ -61,6 +61,33 @@ fn the_first_start_migrates_and_continues_without_a_resume() {
 }
 
 #[test]
+fn a_frame_that_is_damaged_on_every_server_is_repaired_after_the_migration() {
+    let mut cluster = extract_cluster();
+    let logs = ALL_SERVERS.map(|it| cluster.get_home(it).join("data/log-00000000000000000000"));
+    for (server, path) in logs.iter().enumerate() {
+        let (mut bytes, mut offset) = (fs::read(path).unwrap(), 0);
+        // Every server has the positions 45 to 64 in one frame.
+        let (payload_offset, table_offset) = loop {
+            let (last_position, entry_count, length): (u64, u32, u32) =
+                borsh::from_slice(&bytes[offset + 17..offset + 33]).unwrap();
+            let payload_offset = offset + 57;
+            offset = payload_offset + length as usize;
+            if (last_position, entry_count) == (64, 20) {
+                break (payload_offset, offset - 2 * entry_count as usize);
+            }
+        };
+        // A signature, a day and a verdict.
+        for (index, field_offset) in [(server, 80), (server + 4, 0), (server + 8, 4)] {
+            let entry_offset = u16::from_le_bytes(bytes[table_offset..].as_chunks().0[index]);
+            bytes[payload_offset + usize::from(entry_offset) + field_offset] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    ALL_SERVERS.into_iter().for_each(|server| cluster.start_server(server));
+    expect_log_continues(&cluster);
+}
+
+#[test]
 fn cluster_up_migrates_and_continues() {
     let cluster = extract_cluster();
     let _command = RunningCommand::start(cluster.get_directory(), "cluster up --dir .");

@@ -248,14 +248,62 @@ fn sole_server_that_has_served_entries_behind_damage_migrates_only_after_a_repai
     assert_eq!(fixture.audit_log(&fixture.open_disk(&disk)).entry_count, 4475);
 }
 
+/// Migrates `disk`, and returns the positions for which a repair has no correct candidate from it.
+fn list_unsalvaged_positions(fixture: &Fixture, disk: &MemoryDisk) -> Vec<u64> {
+    let (peer, store) = (open_peer(fixture), fixture.open_disk(&disk.copy()).log_store);
+    let mut positions = list_lost_positions(fixture, disk, &peer);
+    for gap in positions.clone().chunk_by(|first, second| first + 1 == *second) {
+        let candidates = store.salvage_entries(Position(gap[0])..=Position(gap[gap.len() - 1]));
+        for entry in candidates.unwrap().into_iter().flatten() {
+            if peer.read_entry(entry.position).unwrap().as_ref() == Some(&entry) {
+                positions.retain(|position| *position != entry.position.0);
+            }
+        }
+    }
+    positions
+}
+
+#[test]
+fn flipped_bit_in_a_frame_loses_at_most_one_entry() {
+    let fixture = Fixture::extract(4, 2);
+    let frames = list_frames(&fixture.disk);
+    let frame = frames.iter().find(|frame| frame.positions.clone().count() > 3).unwrap();
+    let offsets = frame.offsets.start + HEADER_BYTES..frame.offsets.end;
+    // The first two entries, and the table of offsets.
+    let offsets = Vec::from_iter(offsets.clone().take(300).chain(offsets.rev().take(8)));
+    offsets.into_par_iter().for_each(|offset| {
+        let disk = fixture.disk.copy();
+        disk.flip_bit(SEGMENT_NAME, (8 * offset + offset % 8) as u64);
+        let positions = list_unsalvaged_positions(&fixture, &disk);
+        assert!(positions.len() <= 1, "offset {offset}: {positions:?}");
+    });
+}
+
+#[test]
+fn flipped_bit_in_a_payload_file_loses_one_entry() {
+    let fixture = Fixture::extract(4, 0);
+    let (peer, disk) = (open_peer(&fixture), fixture.disk.copy());
+    let bytes = read_file(&disk, PAYLOAD_NAME).unwrap();
+    let frames = list_frames(&disk).into_iter().filter(|it| it.positions.clone().count() > 1);
+    let find_signature = |frame: Frame| {
+        let entry = peer.read_entry(Position(frame.positions.start)).unwrap()?;
+        let signature = entry.get_event()?.get_signature().0;
+        let offset = bytes.windows(signature.len()).position(|it| it == signature)?;
+        (frame.offsets.len() < 100 * frame.positions.count()).then_some((entry.position, offset))
+    };
+    let (position, offset) = frames.filter_map(find_signature).next().unwrap();
+    disk.flip_bit(PAYLOAD_NAME, 8 * offset as u64);
+    assert_eq!(list_unsalvaged_positions(&fixture, &disk), [position.0]);
+}
+
 #[test]
 #[should_panic(expected = "known issue migrate-01")]
-fn flipped_bit_in_a_frame_loses_only_one_entry() {
+fn destroyed_frame_header_loses_no_entry() {
     let fixture = Fixture::extract(4, 2);
     let (disk, frames) = (fixture.disk.copy(), list_frames(&fixture.disk));
     let frame = frames.iter().find(|frame| frame.positions.clone().count() > 1).unwrap();
-    disk.flip_bit(SEGMENT_NAME, 8 * (frame.offsets.start + HEADER_BYTES) as u64);
-    let positions = list_lost_positions(&fixture, &disk, &open_peer(&fixture));
+    overwrite_bytes(&disk, SEGMENT_NAME, frame.offsets.start, &[0; HEADER_BYTES]);
+    let positions = list_unsalvaged_positions(&fixture, &disk);
     assert!(positions.iter().all(|position| frame.positions.contains(position)));
-    assert_eq!(positions.len(), 1, "known issue migrate-01: a frame has only one checksum");
+    assert!(positions.is_empty(), "known issue migrate-01: only the header has the positions");
 }

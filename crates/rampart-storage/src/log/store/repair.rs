@@ -55,6 +55,26 @@ impl LogStore {
         })
     }
 
+    /// Durably stores the ascending `entries` beyond the head, which no checksum has covered. They
+    /// stay missing, and only supply candidates to a repair.
+    pub fn import_unconfirmed_entries(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        self.log.clone().guard_write(|| {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            let positions = self.tip.get_log_size() + 1..=self.detached.get_stored_size();
+            for entry in entries.iter().filter(|entry| positions.contains(&entry.position)) {
+                let first_position = self.select_segment(entry.position)?.get_first_position();
+                groups.entry(first_position).or_default().push(entry.clone());
+            }
+            for (first_position, entries) in groups {
+                let segment = self.log.segments.open_segment(first_position)?;
+                segment.append_unconfirmed_entries(&entries)?;
+                self.syncer.sync_segment(&segment)?;
+                segment.flush_tables()?;
+            }
+            Ok(self.log.disk.sync_directory()?)
+        })
+    }
+
     /// Returns the intact entries of `positions`, in the log and beyond it.
     pub(super) fn read_runs(
         &self,

@@ -10,7 +10,7 @@ use rampart_types::{
     DAY_END_TAG, Day, DayEnd, Entry, Event, FederationId, MAX_EVENT_BYTES, Position, STUB_BYTES,
     STUB_TAG_BIT, Verdict,
 };
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::atomic::Ordering};
 
 const TAG_OFFSET: usize = size_of::<Day>();
 const CONTENT_OFFSET: usize = TAG_OFFSET + 1;
@@ -101,6 +101,29 @@ impl Segment {
                 Ok(start.map(|start| (offset + start as u64, bytes[start..].to_vec())))
             }
         }
+    }
+
+    /// Appends the ascending `entries` without valid headers, so that only a salvage reads them.
+    /// It skips those that have a record, and syncs nothing. The file's header precedes them, as it
+    /// does behind a torn record.
+    pub fn append_unconfirmed_entries(&self, entries: &[Entry]) -> io::Result<()> {
+        let (mut file_length, files) = (self.file_length.lock(), self.get_files());
+        let (mut bytes, mut slots) = (self.codec.encode_file_header(), Vec::new());
+        for entry in entries {
+            let slot = self.read_slot(entry.position)?;
+            if slot.location == Location::default() {
+                let offset = *file_length + bytes.len() as u64;
+                let location = Location::new(offset, entry.get_encoded_length());
+                slots.push((entry.position, Slot { location, ..slot }));
+                bytes.extend([0; HEADER_BYTES]);
+                entry.encode_into(&mut bytes);
+            }
+        }
+        files.entries.write_at(*file_length, &bytes)?;
+        *file_length += bytes.len() as u64;
+        self.has_intact_end.store(false, Ordering::SeqCst);
+        self.mark_dirty();
+        slots.into_iter().try_for_each(|(position, it)| files.offsets.write_slots(position, &[it]))
     }
 
     /// Reads the damaged record of the missing `position`. `compute_day` returns the day that the
