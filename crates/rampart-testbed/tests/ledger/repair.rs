@@ -586,6 +586,16 @@ fn scattered_groups_without_a_header_are_assembled() {
     }
 }
 
+/// Three liars agree on a wrong copy of the entries that only one honest server has.
+#[test]
+#[should_panic(expected = "known issue repair-02")]
+fn colluding_liars_do_not_outvote_the_only_honest_copy() {
+    let duration = time_assembly_of_scattered_groups(10, 4, true, false);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "regression with four honest copies: {duration:?}");
+    let duration = time_assembly_of_scattered_groups(10, 1, true, false);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue repair-02: {duration:?}");
+}
+
 /// Of four entries with a wrong day and verdict, the first has also lost its header.
 #[test]
 fn sole_server_recomputes_corrupt_days_and_verdicts() {
