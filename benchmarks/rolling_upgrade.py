@@ -2,21 +2,15 @@
 """Usage: rolling_upgrade.py NEXT_PROGRAM [CLUSTER_UP_OPTION...]
 
 Upgrades seven servers under load to the next protocol version, one at a time, and checks every answer.
-If NEXT_PROGRAM does not exist, it is built from HEAD with the edits below, which stand for a later release.
+If NEXT_PROGRAM does not exist, it is built from HEAD by next_version.py.
 """
 
 import json
-import os
 import pathlib
-import re
-import shutil
-import subprocess
 import sys
-import tempfile
 import time
 
 from cluster import (
-    BINARY_DIRECTORY,
     RAMPART,
     Cluster,
     print_figures,
@@ -25,42 +19,11 @@ from cluster import (
     start_cluster,
     wait_for_report,
 )
+from next_version import VERSION, build_next_program
 from pauses import PauseMonitor
 
 NEXT_PROGRAM = pathlib.Path(sys.argv[1]).absolute()
-REPOSITORY = pathlib.Path(__file__).resolve().parent.parent
 SERVER_COUNT, RATE, SECONDS = 7, 2000, 60
-VERSION = int(re.findall(r"peer protocol (\d+)", run_command(RAMPART, "--version"))[0])
-# The next version changes the certified state at each `day_end`, so the present program cannot follow it.
-EDITS = {
-    "crates/rampart-types/src/configuration/mod.rs": (
-        f"MAX_PROTOCOL_VERSION: u32 = {VERSION};",
-        f"MAX_PROTOCOL_VERSION: u32 = {VERSION + 1};",
-    ),
-    "crates/rampart-core/src/ledger/control/state.rs": (
-        "EntryContent::Event { .. } => {}",
-        f"""EntryContent::Event {{ .. }} => {{}}
-        EntryContent::DayEnd(_) if self.get_configuration().protocol_version > {VERSION} => {{
-            let state = self.make_mutable();
-            state.last_request_change_day = Some(day);
-            state.start_day(LogTime {{ position, day: day + 1 }})
-        }}""",
-    ),
-}
-
-
-def build_next_program() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        archive = subprocess.check_output(["git", "archive", "HEAD"], cwd=REPOSITORY)
-        subprocess.run(["tar", "x"], input=archive, cwd=directory, check=True)
-        for name, (old_text, new_text) in EDITS.items():
-            path = pathlib.Path(directory, name)
-            assert path.read_text().count(old_text) == 1, f"{name} lacks {old_text}"
-            path.write_text(path.read_text().replace(old_text, new_text))
-        profile_name = BINARY_DIRECTORY.resolve().name
-        command = ["cargo", "build", "--bin", "rampart", "--profile", profile_name.replace("debug", "dev")]
-        subprocess.run(command, cwd=directory, env=os.environ | {"CARGO_TARGET_DIR": "target"}, check=True)
-        shutil.copy(pathlib.Path(directory, "target", profile_name, "rampart"), NEXT_PROGRAM)
 
 
 def replace_program(cluster: Cluster, index: int, program: pathlib.Path, state: str = "current") -> None:
@@ -119,7 +82,7 @@ def upgrade_servers(cluster: Cluster, monitor: PauseMonitor) -> None:
 
 
 if not NEXT_PROGRAM.exists():
-    build_next_program()
+    build_next_program(NEXT_PROGRAM, "rampart")
 OPTIONS = ["--accounts", 10_000, "--day-seconds", 4, "--config", "vote_version_percent=80", *sys.argv[2:]]
 with start_cluster(SERVER_COUNT, *OPTIONS) as running_cluster:
     bench = running_cluster.start_bench("--rate", RATE, "--seconds", SECONDS)

@@ -4,7 +4,7 @@ use clap::{Parser, Subcommand};
 use rampart::output::{Output, parse_arguments, print_diagnostic};
 use rampart::proposal::{ProposalCommand, run_proposal_command};
 use rampart_server::{Extensions, Home, run_server};
-use rampart_testbed::cluster::{bench, hosts, scenario};
+use rampart_testbed::cluster::{bench, hosts, receipts, scenario};
 use rampart_testbed::{byzantine, opaque, simulator};
 use std::{path::PathBuf, process::ExitCode};
 
@@ -28,6 +28,8 @@ enum Command {
     /// Runs a cluster and its load on several hosts.
     #[command(subcommand)]
     Hosts(hosts::HostsCommand),
+    /// Reads the whole log with only the genesis file, and checks saved receipts against it.
+    VerifyReceipts(receipts::VerifyArguments),
     /// Runs seeded simulations of whole federations under faults, and checks every promise.
     Simulate(simulator::SimulateArguments),
     /// Simulates a federation on five continents, and prints its latency.
@@ -65,6 +67,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Scenario(arguments) => scenario::run_scenario(arguments),
         Command::Hosts(command) => hosts::run_hosts(command),
+        Command::VerifyReceipts(arguments) => receipts::verify_receipts(arguments),
         Command::Simulate(arguments) => simulator::run_simulate(arguments),
         Command::SimulateWideArea(arguments) => simulator::run_wide_area(arguments),
         Command::SearchAttacks(arguments) => simulator::run_search(arguments),

@@ -6,6 +6,8 @@ use rampart::cluster::Cluster;
 use rampart_testbed::cluster::history::{Record, read_history};
 use rampart_testbed::cluster::load::Clock;
 use rampart_testbed::cluster::report::INFINITE_LATENCY_MS;
+use rampart_types::api::Receipt;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{
     process::{Child, Stdio},
@@ -70,6 +72,36 @@ fn bench_reports_costs_replays_a_trace_and_fails_over() {
     assert_all_saved(&report);
     assert_eq!(report["failover_count"], 120);
     assert_eq!(report["absent_servers"], serde_json::json!([3]));
+}
+
+#[test]
+fn a_signal_ends_bench_and_its_receipts_hold_only_unaltered_and_in_their_log() {
+    let hosts = TestHosts::start(1, 100);
+    let mut command = hosts
+        .build_command("bench --dir host-0 --rate 200 --seconds 3600 --json --receipts receipts");
+    let bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let read_receipts = || std::fs::read_to_string(hosts.get_path("receipts")).unwrap_or_default();
+    let started_at = Instant::now();
+    while read_receipts().lines().count() < 100 && started_at.elapsed() < Duration::from_secs(90) {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    kill_process(Pid::from_child(&bench), Signal::USR1).unwrap();
+    let report: Value =
+        serde_json::from_str(&assert_success(bench.wait_with_output().unwrap())).unwrap();
+    assert_all_saved(&report);
+
+    let url = &Cluster::read(&hosts.get_path("host-0")).unwrap().servers[0].api_url;
+    let verify = format!("verify-receipts --genesis host-0/genesis.json --server {url}");
+    let summary: Value =
+        serde_json::from_str(&hosts.run_command(&format!("{verify} receipts"))).unwrap();
+    assert_eq!(summary["receipted_entry_count"], report["saved_count"]);
+    let mut receipt = Receipt::from_json(read_receipts().lines().last().unwrap()).unwrap();
+    receipt.proof[0].0[0] ^= 1;
+    std::fs::write(hosts.get_path("altered"), serde_json::to_vec(&receipt).unwrap()).unwrap();
+    hosts.assert_failure(&format!("{verify} altered"), "does not verify");
+    hosts.prepare_hosts(100);
+    hosts.start_servers();
+    hosts.assert_failure(&format!("{verify} receipts"), "lacks the receipted entry");
 }
 
 #[test]

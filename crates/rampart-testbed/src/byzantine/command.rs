@@ -72,7 +72,7 @@ pub fn run_liar(arguments: LiarArguments) -> anyhow::Result<()> {
             Box::new(LatePongLiar::new(plan, liar))
         })),
         wrap_ledger: Some(Box::new(move |inner, context, _| {
-            Box::new(LyingLedger::new(get_ledger_plan(context), inner))
+            Box::new(LyingLedger::new(get_ledger_plan(context), inner).deceive_joiners())
         })),
     };
     run_server(&home, extensions)

@@ -8,7 +8,7 @@ use rampart_core::protocol::{
 };
 use rampart_core::{Machine, Timestamp};
 use rampart_types::fragments::FragmentSet;
-use rampart_types::{Day, Position, ServerIndex};
+use rampart_types::{Day, MAX_SERVER_COUNT, Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How many times too fast the ledger's clock runs under [`Behaviour::RaceClock`].
@@ -22,6 +22,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 pub struct LyingLedger {
     plan: LiarPlan,
     inner: Box<dyn Machine<Input = LedgerInput, Output = LedgerOutput>>,
+    /// The peers that get false or late replies.
+    deceived_peers: ServerSet,
     delayed: DelayQueue,
     /// The last range that each peer requested, before it was cut to one entry.
     requested_ranges: BTreeMap<ServerIndex, PositionRange>,
@@ -43,6 +45,7 @@ impl LyingLedger {
             .iter()
             .any(|behaviour| plan.get_behaviours().contains(behaviour));
         Self {
+            deceived_peers: plan.honest,
             plan,
             inner,
             delayed: DelayQueue::default(),
@@ -55,6 +58,13 @@ impl LyingLedger {
         }
     }
 
+    /// Also lies to the peers that are no founders.
+    pub fn deceive_joiners(mut self) -> Self {
+        let founder_count = self.plan.context.federation.committee.get_size() as u16;
+        self.deceived_peers |= (founder_count..MAX_SERVER_COUNT as u16).map(ServerIndex).collect();
+        self
+    }
+
     fn get_clock_factor(&self) -> u32 {
         let races = self.plan.has_behaviour(Behaviour::RaceClock)
             || self.plan.has_behaviour(Behaviour::FastHash);
@@ -65,7 +75,7 @@ impl LyingLedger {
     fn tamper_with_envelope(&mut self, now: Timestamp, mut envelope: Envelope) -> Option<Envelope> {
         envelope.recipients -=
             self.plan.get_cut_off_servers(self.plan.onset_round.unwrap_or_default());
-        let honest_recipient = (envelope.recipients & self.plan.honest).iter().next();
+        let honest_recipient = (envelope.recipients & self.deceived_peers).iter().next();
         let mut is_history = false;
         envelope.messages.retain_mut(|message| match (message, honest_recipient) {
             (Message::Ledger(LedgerMessage::DayShare { .. }), _) => {
@@ -170,7 +180,7 @@ impl Machine for LyingLedger {
 
     fn handle_input(&mut self, now: Timestamp, mut input: LedgerInput) {
         if let LedgerInput::Message { sender, message } = &mut input
-            && self.plan.is_honest(*sender)
+            && self.deceived_peers.contains(*sender)
         {
             match message {
                 LedgerMessage::DayShare { .. } => _ = self.old_share.get_or_insert(message.clone()),

@@ -1,6 +1,7 @@
 //! `rampart-testbed bench`: load on a cluster on this machine, with every answer checked.
 
 use crate::cluster::checker::{CheckOptions, MergedHistory, PromiseLimits};
+use crate::cluster::history::TimeMs;
 use crate::cluster::load::{
     ClientOptions, Detail, Load, LoadPlan, RateOptions, Workload, build_runtime,
 };
@@ -11,6 +12,7 @@ use crate::workload::{Shape, draw_seed, read_trace};
 use anyhow::{Context, Result};
 use rampart::cluster::Cluster;
 use std::{fs::File, io::BufReader, path::PathBuf, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
 
 const GENERATOR_NICE_VALUE: i32 = -10;
 const DETAIL: Detail = Detail {
@@ -30,7 +32,7 @@ pub struct BenchArguments {
     /// The mean number of events a second.
     #[arg(long, required_unless_present = "trace", requires = "seconds")]
     rate: Option<f64>,
-    /// The time during which events are sent.
+    /// The time during which events are sent. SIGUSR1 ends it early.
     #[arg(long, requires = "rate")]
     seconds: Option<f64>,
     /// Replays this trace instead of generating a workload.
@@ -91,9 +93,21 @@ pub fn run_bench(mut arguments: BenchArguments) -> Result<()> {
         history_path: arguments.history,
     };
     let history = runtime.block_on(async {
+        let mut stop_signal = signal(SignalKind::user_defined1())?;
         let mut load = Load::start(plan).await?;
+        let clock = load.get_session().recorder.clock;
+        let mut duration_ms = duration.as_millis() as u64;
+        if tokio::time::timeout(clock.compute_delay(duration_ms as TimeMs), stop_signal.recv())
+            .await
+            .is_ok()
+        {
+            load.stop_sending();
+            duration_ms = clock.get_time().max(1) as u64;
+        }
         let summary = load.wait_for_outcomes().await?;
-        load.finish(summary, &ServerList::default()).await
+        let mut history = load.finish(summary, &ServerList::default()).await?;
+        history.header.duration_ms = duration_ms;
+        anyhow::Ok(history)
     })?;
     // Someone else controls the servers, and may kill any of them or delete its data.
     let options = CheckOptions {

@@ -6,5 +6,6 @@ pub mod history;
 pub mod hosts;
 pub mod load;
 mod network;
+pub mod receipts;
 pub mod report;
 pub mod scenario;

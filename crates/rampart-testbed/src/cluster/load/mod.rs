@@ -319,6 +319,7 @@ impl Load {
             .public_clients
             .iter()
             .for_each(|clients| recorder.add_record(clients.build_record()));
+        session.receipt_writer.iter().try_for_each(|writer| writer.finish())?;
         recorder.finish(summary)
     }
 }

@@ -3,7 +3,7 @@
 use crate::workload::Shape;
 use anyhow::{Result, ensure};
 use clap::Parser;
-use std::{num::NonZeroUsize, time::Duration};
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 
 /// The limit of `rate`.
 const MAX_RATE: f64 = 10_000_000.0;
@@ -63,6 +63,10 @@ pub struct ClientOptions {
     /// The subscribers of the public server's stream, on its host.
     #[arg(long, default_value_t = 4, requires = "public_url")]
     pub subscriber_count: u16,
+    /// Writes every receipt to this file as JSON Lines, about 2 kB each, for `verify-receipts`.
+    #[arg(long = "receipts", value_name = "FILE")]
+    #[serde(skip)]
+    pub receipts_path: Option<PathBuf>,
     /// Whether events are unsigned and must all be accepted; see [`crate::opaque`].
     #[arg(skip)]
     #[serde(skip)]

@@ -2,7 +2,8 @@
 
 use super::public_clients::PublicClients;
 use super::{ClientOptions, Recorder, certificates::CertificateChecker, routing::Router};
-use crate::{cluster::history::Record, server_list::ServerList};
+use crate::cluster::{history::Record, receipts::ReceiptWriter};
+use crate::server_list::ServerList;
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use hdrhistogram::Histogram;
@@ -26,6 +27,7 @@ pub struct Session {
     pub(super) certificates: CertificateChecker,
     pub(super) router: Router,
     pub(super) public_clients: Option<Arc<PublicClients>>,
+    pub(super) receipt_writer: Option<ReceiptWriter>,
     /// The first half of the nonce of each event of this generator. The second half is the
     /// event's sequence number, by which a reader matches the feed with the receipts.
     pub(super) nonce_prefix: [u8; 4],
@@ -79,6 +81,11 @@ impl Session {
                 .then(build_public_clients)
                 .transpose()?,
             recorder: Arc::default(),
+            receipt_writer: options
+                .receipts_path
+                .as_deref()
+                .map(ReceiptWriter::create)
+                .transpose()?,
             certificates: CertificateChecker::new(federation, options.is_opaque)?,
             options,
             router: Router::new(build_clients(Duration::from_secs(2))?, usable_servers)?,

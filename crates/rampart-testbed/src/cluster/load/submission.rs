@@ -177,6 +177,7 @@ impl Submission<'_> {
     fn handle_receipt(&self, server: ServerIndex, receipt: &Receipt) -> anyhow::Result<()> {
         let entry = self.session.certificates.verifier.verify_receipt_with_stubs(receipt)?;
         anyhow::ensure!(entry.get_id() == self.events[0].event.get_id(), "it is for another event");
+        self.session.receipt_writer.iter().for_each(|writer| writer.append_receipt(receipt));
         self.record_receipts(server, &receipt.certificate.checkpoint, [(0, &entry)]);
         if let Some(clients) = self.session.get_public_clients(server) {
             clients.add_target(entry);
@@ -193,6 +194,10 @@ impl Submission<'_> {
     ) -> Result<(), ReceiptError> {
         let group = group.verify_inclusion(&self.session.get_federation().id, events)?;
         self.session.certificates.verify_checkpoint(group.get_certificate())?;
+        if let Some(writer) = &self.session.receipt_writer {
+            (0..group.get_entries().len())
+                .for_each(|it| writer.append_receipt(&group.build_receipt(it)));
+        }
         let own_indexes = group
             .get_placements()
             .iter()
