@@ -1,6 +1,6 @@
 //! An order for a pruned body, which only shards and exports still hold (E5).
 
-use crate::stores::{has_exported_body, list_objects, save_post, wait_for_export};
+use crate::stores::{has_exported_body, list_objects, restart_with, save_post, wait_for_export};
 use crate::support::{
     TestCluster, command::run_rampart, mirror::TestMirror, probe::Probe, wait_until,
 };
@@ -11,15 +11,48 @@ use rampart_types::Position;
 use rampart_types::api::DiskLimit;
 use rampart_types::crypto::AccountSigner;
 
-#[test]
-fn a_pruned_body_leaves_shards_and_exports_and_an_old_export_does_not_return_it() {
-    let mut cluster = TestCluster::start_with(4, |spec| {
+fn start_cluster_with_policy() -> TestCluster {
+    TestCluster::start_with(4, |spec| {
         let parameters = &mut spec.parameters;
         (parameters.segment_bytes, parameters.stripe_entry_count) = (8 << 10, 32);
         parameters.replay_window = REPLAY_WINDOW / 2;
         parameters.erasure_keys = vec![AccountSigner::for_test_account(5000).get_account_key()];
         parameters.erasure_grace_days = Some(0);
+    })
+}
+
+#[test]
+fn a_member_that_starts_without_its_shard_store_serves_a_new_generation() {
+    let mut cluster = start_cluster_with_policy();
+    let directory = cluster.get_directory().to_owned();
+    let format_url = |name: &str| format!("file://{}/{name}", directory.display());
+    restart_with(&mut cluster, 3, |config| {
+        config.max_disk_bytes = Some(DiskLimit::Bytes(1));
+        config.shard_store_url = Some(format_url("shards"));
     });
+    let position = save_post(&cluster);
+    register_accounts(&cluster, 10..2600);
+    wait_until("the member prunes the position", || {
+        Probe::new(&cluster, 3).fetch_status().body.history.first_indexed_position > position
+    });
+    cluster.kill(3);
+    std::fs::rename(directory.join("shards"), directory.join("unmounted")).unwrap();
+    cluster.start_server(3);
+    register_accounts(&cluster, 2600..2800);
+    let url = cluster.get_url(0);
+    let arguments = format!("erasure approve --server {url} --key key.json --position {position}");
+    run_rampart(&directory, &arguments).expect_success();
+    wait_until("the peers have deleted the replaced generation", || {
+        (0..3).all(|it| {
+            list_objects(&format_url(&format!("server-{it}/data")), "shard-0-0").is_empty()
+        })
+    });
+    assert_eq!(Probe::new(&cluster, 3).fetch_http_status("/v1/entries?from=1"), 200);
+}
+
+#[test]
+fn a_pruned_body_leaves_shards_and_exports_and_an_old_export_does_not_return_it() {
+    let mut cluster = start_cluster_with_policy();
     let directory = cluster.get_directory().to_owned();
     let format_url = |name: &str| format!("file://{}/{name}", directory.display());
     let configure = |cluster: &mut TestCluster, server, export_url| {

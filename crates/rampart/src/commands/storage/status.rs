@@ -8,6 +8,8 @@ use indicatif::DecimalBytes;
 use rampart_client::ServerClient;
 use rampart_types::api::{Labelled, Status};
 
+const NOT_MEASURED: &str = "not measured yet";
+
 /// The arguments of `rampart storage status`.
 #[derive(Args)]
 pub struct StatusArguments {
@@ -27,13 +29,17 @@ pub async fn run_status(arguments: &StatusArguments, output: Output) -> Result<(
 /// The server's strings are escaped, so that it cannot send control sequences to the terminal.
 fn describe_storage(Status { storage, history, disk, .. }: &Status) -> String {
     let format_bytes = |byte_count| DecimalBytes(byte_count).to_string();
+    // `data/` is never empty, so 0 B means that a starting server has not measured it.
+    let is_measured = storage.used_bytes > 0;
+    let format_size = |it| if is_measured { format_bytes(it) } else { NOT_MEASURED.into() };
+    let no_limit = if is_measured { "none (archive)" } else { NOT_MEASURED };
     let escape_error =
         |error: &Option<String>| error.as_ref().map(|it| it.escape_debug().to_string());
     let rows = [
-        ("used", Some(format_bytes(storage.used_bytes))),
-        ("in shards", Some(format_bytes(storage.shard_bytes))),
+        ("used", Some(format_size(storage.used_bytes))),
+        ("in shards", Some(format_size(storage.shard_bytes))),
         ("prunable", storage.max_bytes.map(|_| format_bytes(storage.prunable_bytes))),
-        ("limit", Some(storage.max_bytes.map_or("none (archive)".into(), format_bytes))),
+        ("limit", Some(storage.max_bytes.map_or(no_limit.into(), format_bytes))),
         ("free disk", disk.map(|it| format_bytes(it.free_bytes))),
         ("disk full", storage.is_full.then(|| "yes; only control events are accepted".into())),
         (
