@@ -92,7 +92,7 @@ impl Executor {
 
     /// Loads into the CPU cache what executing `events` reads in the replay set.
     pub fn prefetch_ids(&self, events: &[&Event]) {
-        self.replay_set.prefetch_slots(events.iter().copied());
+        self.replay_set.prefetch_slots(events.iter().copied().map(ReplayKey::from));
     }
 
     /// Executes the next ordered event. After an error the executor must not be used again.
@@ -165,17 +165,18 @@ impl Executor {
     /// Adds certified entries at or below the log size to the replay set, in any order.
     pub(super) fn record_certified(&mut self, entries: &[Entry]) {
         for chunk in entries.chunks(PREFETCHED_EVENT_COUNT) {
-            Event::prefetch_headers(chunk.iter().filter_map(Entry::get_event));
-            self.replay_set.prefetch_slots(chunk.iter().filter_map(Entry::get_event));
-            for event in chunk.iter().filter_map(Entry::get_event) {
-                self.replay_set.insert(event);
-            }
+            let events = chunk.iter().filter_map(Entry::get_event);
+            Event::prefetch_headers(events.clone());
+            self.record_keys(&events.map(ReplayKey::from).collect::<Vec<_>>());
         }
     }
 
     /// Like [`Self::record_certified`], for the stored keys of entries.
-    pub(super) fn record_keys(&mut self, keys: Vec<ReplayKey>) {
-        keys.into_iter().for_each(|key| _ = self.replay_set.insert_key(key));
+    pub(super) fn record_keys(&mut self, keys: &[ReplayKey]) {
+        for chunk in keys.chunks(PREFETCHED_EVENT_COUNT) {
+            self.replay_set.prefetch_slots(chunk.iter().copied());
+            chunk.iter().for_each(|key| _ = self.replay_set.insert_key(*key));
+        }
     }
 
     /// Adds a registration of a snapshot that the caller's lookup never sees.

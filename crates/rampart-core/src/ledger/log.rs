@@ -90,6 +90,8 @@ pub(super) struct Log {
     /// The snapshot that the next downloaded block follows.
     pending_base: Option<Box<LogBase>>,
     base_retry_at: Timestamp,
+    /// Whether [`Self::load_replay_keys`] has run since the start.
+    has_read_snapshot: bool,
     /// Identifies the last policy that the store has got.
     stored_policy: Option<(ConfigurationNumber, Digest)>,
 }
@@ -128,6 +130,7 @@ impl Log {
             is_reattaching: false,
             pending_base: None,
             base_retry_at: Timestamp::ZERO,
+            has_read_snapshot: false,
             stored_policy: None,
         })
     }
@@ -250,7 +253,7 @@ impl Log {
         if span_end <= last
             && let Some(keys) = self.spans.read_keys(&*self.store, span_end)
         {
-            self.executor.record_keys(keys);
+            self.executor.record_keys(&keys);
             self.unread_range.first = span_end + 1;
             effects.schedule_poll(effects.now);
             return Ok(());

@@ -115,15 +115,14 @@ impl ReplaySet {
         table.insert(key, &self.hasher)
     }
 
-    /// Loads into the CPU cache what [`Self::insert`] reads for `events`. The loads of the second
+    /// Loads into the CPU cache what [`Self::insert_key`] reads for `keys`. The loads of the second
     /// pass are independent, so the CPU overlaps their cache misses.
-    pub fn prefetch_slots<'a>(&self, events: impl Iterator<Item = &'a Event>) {
-        let find_slot = |event: &Event| {
-            let table =
-                self.buckets.get(self.get_bucket_offset(event.get_header().expiry_position)?)?;
-            table.slots.get(table.get_first_index(compute_key(event), &self.hasher)..)
+    pub fn prefetch_slots(&self, keys: impl Iterator<Item = ReplayKey>) {
+        let find_slot = |ReplayKey { key, expiry_position }| {
+            let table = self.buckets.get(self.get_bucket_offset(expiry_position)?)?;
+            table.slots.get(table.get_first_index(key, &self.hasher)..)
         };
-        let probes: Vec<_> = events.filter_map(find_slot).collect();
+        let probes: Vec<_> = keys.filter_map(find_slot).collect();
         let read_slots =
             |slots: &[u128]| *slots.first().unwrap_or(&0) ^ *slots.get(3).unwrap_or(&0);
         black_box(probes.into_iter().map(read_slots).fold(0, u128::wrapping_add));

@@ -1,8 +1,9 @@
 //! A log that starts at a snapshot: its installation, and the state that no stored entry gives (N2).
 
-use super::Log;
+use super::{Log, ignore_read_error};
 use crate::ledger::effects::Effects;
-use crate::ledger::snapshot::LogBase;
+use crate::ledger::sealing::HistoryStores;
+use crate::ledger::snapshot::{LogBase, Snapshot};
 use crate::ledger::{CertifiedBlock, HaltReason, StoreError};
 use crate::protocol::PositionRange;
 use rampart_types::Position;
@@ -11,6 +12,8 @@ use std::time::Duration;
 
 /// The wait after a snapshot could not be read. Peers replace its damaged chunks meanwhile.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The keys of a snapshot that load in the time of one stored entry. It has up to a window of them.
+const SNAPSHOT_KEYS_PER_ENTRY: u64 = 8;
 
 impl Log {
     /// Makes the next download continue after `base`, which its first block installs. Until then the
@@ -56,15 +59,17 @@ impl Log {
         Ok(())
     }
 
-    /// Takes the replay keys of the entries that are not stored from a snapshot. Returns whether the
-    /// rest of the unread range is stored.
+    /// Takes replay keys from a snapshot. Returns whether the rest of the unread range is stored and
+    /// can be read in this poll.
     pub(super) fn load_replay_keys(&mut self, effects: &mut Effects) -> Result<bool, StoreError> {
-        let stores = self.store.get_history_stores();
-        let Some(stores) =
-            stores.filter(|it| self.unread_range.first < it.log.get_first_position())
-        else {
-            return Ok(true);
-        };
+        let Some(stores) = self.store.get_history_stores() else { return Ok(true) };
+        let is_first_call = !std::mem::replace(&mut self.has_read_snapshot, true);
+        if self.unread_range.first >= stores.log.get_first_position() {
+            // Without a usable snapshot, the stored entries give the same keys.
+            let is_loaded = is_first_call
+                && ignore_read_error(self.load_newest_keys(&stores, effects)) == Some(true);
+            return Ok(!is_loaded);
+        }
         // The first block after an installation is not synced yet.
         if stores.log.get_log_size() < stores.log.get_first_position()
             || !effects.check_deadline(self.base_retry_at)
@@ -72,15 +77,47 @@ impl Log {
             return Ok(false);
         }
         for snapshot in stores.iter_base_snapshots()?.rev() {
-            let snapshot = snapshot?;
-            if self.executor.record_snapshot_keys(&stores.snapshots, &snapshot)? {
-                self.unread_range.first = snapshot.manifest.get_log_size() + 1;
-                effects.schedule_poll(effects.now);
+            if self.record_snapshot_keys(&stores, &snapshot?, effects)? {
                 return Ok(false);
             }
         }
         self.base_retry_at = effects.now + RETRY_DELAY;
         Ok(false)
+    }
+
+    /// Loads the keys of the newest snapshot if that is faster than reading the entries that it
+    /// covers, and returns whether it has done so.
+    fn load_newest_keys(
+        &mut self,
+        stores: &HistoryStores,
+        effects: &mut Effects,
+    ) -> Result<bool, StoreError> {
+        let window = self.context.federation.get_parameters().replay_window;
+        let min_log_size = self.unread_range.first + window / SNAPSHOT_KEYS_PER_ENTRY;
+        if min_log_size > self.unread_range.last {
+            return Ok(false);
+        }
+        match stores.iter_base_snapshots()?.next_back().transpose()? {
+            Some(snapshot) if snapshot.manifest.get_log_size() >= min_log_size => {
+                self.record_snapshot_keys(stores, &snapshot, effects)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns whether the keys of `snapshot` are intact, and then skips the entries that it covers.
+    fn record_snapshot_keys(
+        &mut self,
+        stores: &HistoryStores,
+        snapshot: &Snapshot,
+        effects: &mut Effects,
+    ) -> Result<bool, StoreError> {
+        let is_intact = self.executor.record_snapshot_keys(&stores.snapshots, snapshot)?;
+        if is_intact {
+            self.unread_range.first = snapshot.manifest.get_log_size() + 1;
+            effects.schedule_poll(effects.now);
+        }
+        Ok(is_intact)
     }
 
     /// Returns whether [`Self::load_replay_keys`] has ever found no intact snapshot.

@@ -42,7 +42,7 @@ impl Executor {
         snapshot: &Snapshot,
     ) -> io::Result<bool> {
         store.visit_rows(snapshot, SnapshotList::ReplayKeys, |keys| {
-            self.record_keys(keys);
+            self.record_keys(&keys);
             Ok(())
         })
     }
