@@ -8,7 +8,7 @@ fn main() {
         println!("cargo::rustc-cfg=host_has_ifma");
     }
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
+    if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
         println!("cargo::rustc-cfg=host_has_avx2");
     }
 }

@@ -1,47 +1,70 @@
-//! The field backend for AVX2: four lanes, and ten limbs that alternate between 26 and 25 bits.
+//! The field backend for AVX2 with FMA: four lanes, and six signed limbs in `f64`.
 //!
-//! A limb's *radix* is 2 to its width. Each multiplication ends with the carries, and sums need none.
+//! Limb `i` is a multiple of its *weight* `2^ceil(42.5 i)`, and a value is the sum of its limbs. All
+//! results are exact: an operation rounds only where it adds to a [`get_rounding_offset`], and the next
+//! ones compute its error. Each multiplication ends with the carries, and sums need none.
 
-// SAFETY of every block without a comment: it is unsafe only because it needs AVX2. Each function
-// takes an `Avx2`, which only `detect` creates, or vectors that derive from one.
+// SAFETY of every block without a comment: it is unsafe only because it needs AVX2 or FMA. Each
+// function takes an `Avx2`, which only `detect` creates, or vectors that derive from one.
 #![allow(unsafe_code)]
 
 use super::field::{Constant, Factor, Field, LaneMask, MAX_LANE_COUNT, Summand};
 use std::arch::{asm, x86_64::*};
 
 const LANE_COUNT: usize = 4;
-const LIMB_COUNT: usize = 10;
+const LIMB_COUNT: usize = 6;
+/// Moves a multiple of `2^255` to weight 1.
+const WRAP_FACTOR: f64 = 19.0 / compute_power_of_two(255);
 
-type Limbs = [__m256i; LIMB_COUNT];
+type Limbs = [__m256d; LIMB_COUNT];
 
 /// Repeats `body` for each limb. The compiler does not unroll loops of this size.
 macro_rules! for_each_limb {
-    (|$index:ident| $body:expr) => { for_each_limb!([0, 1, 2, 3, 4, 5, 6, 7, 8, 9], |$index| $body) };
+    (|$index:ident| $body:expr) => { for_each_limb!([0, 1, 2, 3, 4, 5], |$index| $body) };
     ([$($value:literal),*], |$index:ident| $body:expr) => {{ $({ let $index: usize = $value; $body; })* }};
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Avx2(());
 
-/// Each limb is below `3 * radix + 2^13`, so its product with 19 has 32 bits.
+/// The magnitude of each limb is at most twice that of a [`Product`].
 #[derive(Clone, Copy)]
 pub struct Element(Limbs);
 
-/// Each limb is below `radix + 2^13`.
+/// The magnitude of each limb is at most half of the next weight, plus `2^11` times its own.
 #[derive(Clone, Copy)]
 pub struct Product(Limbs);
 
-const fn get_limb_mask(index: usize) -> i64 {
-    (1 << (26 - index % 2)) - 1
+const fn compute_power_of_two(exponent: usize) -> f64 {
+    f64::from_bits((1023 + exponent as u64) << 52)
+}
+
+/// Returns the exponent of the weight of limb `index`.
+const fn get_bit_offset(index: usize) -> usize {
+    (85 * index).div_ceil(2)
+}
+
+const fn get_limb_width(index: usize) -> usize {
+    get_bit_offset(index + 1) - get_bit_offset(index)
+}
+
+/// Returns `1.5 * 2^52` times the weight of limb `index + 1`. Adding it rounds a value to a multiple
+/// of that weight, if the value's magnitude is below `2^51` times the weight.
+#[inline(always)]
+fn get_rounding_offset(index: usize) -> __m256d {
+    unsafe { _mm256_set1_pd(3.0 * compute_power_of_two(get_bit_offset(index + 1) + 51)) }
 }
 
 impl Avx2 {
-    /// Returns `limbs` in every lane.
+    /// Returns `limbs`, which are in units of their weights, in every lane.
     #[inline(always)]
     pub fn load_limbs(self, limbs: [i64; LIMB_COUNT]) -> Element {
         unsafe {
-            let mut result = [_mm256_setzero_si256(); LIMB_COUNT];
-            for_each_limb!(|index| result[index] = _mm256_set1_epi64x(limbs[index]));
+            let mut result = [_mm256_setzero_pd(); LIMB_COUNT];
+            for_each_limb!(|index| {
+                let weight = compute_power_of_two(get_bit_offset(index));
+                result[index] = _mm256_set1_pd(limbs[index] as f64 * weight);
+            });
             Element(result)
         }
     }
@@ -51,16 +74,16 @@ impl Field for Avx2 {
     const LANE_COUNT: usize = LANE_COUNT;
     type Element = Element;
     type Product = Product;
-    /// Vector `i` has limbs `2i` and `2i + 1` of each coordinate, in 32 bits each.
-    type PackedPoint = [__m256i; LIMB_COUNT / 2];
+    /// Vector `i` has limb `i` of each coordinate.
+    type PackedPoint = Limbs;
 
     fn detect() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then_some(Self(()))
+        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Self(()))
     }
 
     #[inline(always)]
     fn run_vectorized<T>(self, operation: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,fma")]
         fn run_operation<T>(operation: impl FnOnce() -> T) -> T {
             operation()
         }
@@ -71,7 +94,10 @@ impl Field for Avx2 {
     fn load_constant(self, constant: Constant) -> Element {
         let mut limbs = [0; LIMB_COUNT];
         for_each_limb!(|index| {
-            limbs[index] = (constant[index / 2] >> (26 * (index % 2))) & get_limb_mask(index);
+            let (low_index, shift) = (get_bit_offset(index) / 51, get_bit_offset(index) % 51);
+            let high_limb = constant.get(low_index + 1).copied().unwrap_or(0);
+            let bits = constant[low_index] >> shift | high_limb << (51 - shift);
+            limbs[index] = bits & ((1 << get_limb_width(index)) - 1);
         });
         self.load_limbs(limbs)
     }
@@ -80,20 +106,22 @@ impl Field for Avx2 {
     fn load_encodings(self, encodings: &[[u8; 32]; MAX_LANE_COUNT]) -> Element {
         let mut result = self.load_limbs([0; LIMB_COUNT]);
         for_each_limb!(|index| {
-            let bit_offset = (51 * index).div_ceil(2);
+            let bit_offset = get_bit_offset(index);
             let byte_offset = (bit_offset / 8).min(24);
             let [a, b, c, d] = std::array::from_fn(|lane| {
                 let word = i64::from_le_bytes(encodings[lane][byte_offset..].as_chunks().0[0]);
-                (word >> (bit_offset - 8 * byte_offset)) & get_limb_mask(index)
+                let limb =
+                    (word >> (bit_offset - 8 * byte_offset)) & ((1 << get_limb_width(index)) - 1);
+                limb as f64 * compute_power_of_two(bit_offset)
             });
-            result.0[index] = unsafe { _mm256_setr_epi64x(a, b, c, d) };
+            result.0[index] = unsafe { _mm256_setr_pd(a, b, c, d) };
         });
         result
     }
 
     #[inline(always)]
     fn create_packed_point(self) -> Self::PackedPoint {
-        [unsafe { _mm256_setzero_si256() }; _]
+        [unsafe { _mm256_setzero_pd() }; _]
     }
 
     #[inline(always)]
@@ -104,36 +132,27 @@ impl Field for Avx2 {
     ) -> [Product; 4] {
         let [a, b, c, d] =
             [&points[indexes[0]], &points[indexes[1]], &points[indexes[2]], &points[indexes[3]]];
-        unsafe {
-            let zero = _mm256_setzero_si256();
-            let mut coordinates = [Product([zero; LIMB_COUNT]); 4];
-            for_each_limb!([0, 1, 2, 3, 4], |pair| {
-                let words = transpose_block([a[pair], b[pair], c[pair], d[pair]]);
-                for index in 0..4 {
-                    coordinates[index].0[2 * pair] = _mm256_blend_epi32::<0xaa>(words[index], zero);
-                    coordinates[index].0[2 * pair + 1] = _mm256_srli_epi64::<32>(words[index]);
-                }
-            });
-            coordinates
-        }
+        let mut coordinates = [Product(self.create_packed_point()); 4];
+        for_each_limb!(|index| {
+            let limbs = transpose_block([a[index], b[index], c[index], d[index]]);
+            for coordinate in 0..4 {
+                coordinates[coordinate].0[index] = limbs[coordinate];
+            }
+        });
+        coordinates
     }
 
     #[inline(always)]
     fn scatter_lanes(
         self,
-        coordinates: &[Product; 4],
+        [x, y, z, t]: &[Product; 4],
         points: &mut [Self::PackedPoint],
         indexes: &[usize; MAX_LANE_COUNT],
     ) {
-        for_each_limb!([0, 1, 2, 3, 4], |pair| unsafe {
-            let mut words = [_mm256_setzero_si256(); 4];
-            for index in 0..4 {
-                let upper = _mm256_slli_epi64::<32>(coordinates[index].0[2 * pair + 1]);
-                words[index] = _mm256_or_si256(coordinates[index].0[2 * pair], upper);
-            }
-            let words = transpose_block(words);
+        for_each_limb!(|index| {
+            let limbs = transpose_block([x.0[index], y.0[index], z.0[index], t.0[index]]);
             for lane in 0..LANE_COUNT {
-                points[indexes[lane]][pair] = words[lane];
+                points[indexes[lane]][index] = limbs[lane];
             }
         });
     }
@@ -148,19 +167,17 @@ impl Factor<Avx2> for Element {
     /// Sums the same columns as [`multiply_limbs`], with each cross term once.
     #[inline(always)]
     fn square(&self) -> Product {
-        unsafe {
-            let mut limbs = self.0;
-            for_each_limb!(|index| limbs[index] = hide_value(limbs[index]));
-            let mut columns = [_mm256_setzero_si256(); LIMB_COUNT];
-            for_each_limb!([9, 8, 7, 6, 5, 4, 3, 2, 1, 0], |i| {
-                let factors = scale_limb(limbs[i]);
-                for_each_limb!(|j| if j <= i {
-                    let other = if j < i { _mm256_add_epi32(limbs[j], limbs[j]) } else { limbs[j] };
-                    add_term(&mut columns, [i, j], &factors, other);
-                });
+        let mut columns = create_columns();
+        for_each_limb!(|i| unsafe {
+            let limb = hide_address(&self.0)[i];
+            let factors = [limb, _mm256_add_pd(limb, limb)];
+            let wrapped = [scale_limb(limb, WRAP_FACTOR), scale_limb(limb, 2.0 * WRAP_FACTOR)];
+            for_each_limb!(|j| if j >= i {
+                let factor = [factors, wrapped][(i + j) / LIMB_COUNT][usize::from(j > i)];
+                add_term(&mut columns, [i, j], factor, &self.0[j]);
             });
-            propagate_carries(columns)
-        }
+        });
+        combine_columns(&columns)
     }
 
     #[inline(always)]
@@ -173,9 +190,9 @@ impl Factor<Avx2> for Element {
         unsafe {
             let (mut limbs, bits) = (self.0, _mm256_setr_epi64x(1, 2, 4, 8));
             let mask = _mm256_and_si256(_mm256_set1_epi64x(mask.into()), bits);
-            let mask = _mm256_cmpeq_epi64(mask, bits);
+            let mask = _mm256_castsi256_pd(_mm256_cmpeq_epi64(mask, bits));
             for_each_limb!(|index| {
-                limbs[index] = _mm256_blendv_epi8(limbs[index], other.0[index], mask);
+                limbs[index] = _mm256_blendv_pd(limbs[index], other.0[index], mask);
             });
             Self(limbs)
         }
@@ -183,29 +200,39 @@ impl Factor<Avx2> for Element {
 
     #[inline(always)]
     fn broadcast_lane(&self, lane: usize) -> Self {
-        // SAFETY: a vector is four initialized 64-bit words.
-        let words: &[[i64; LANE_COUNT]; LIMB_COUNT] = unsafe { &*self.0.as_ptr().cast() };
-        let mut limbs = [0; LIMB_COUNT];
-        for_each_limb!(|index| limbs[index] = words[index][lane]);
-        Avx2(()).load_limbs(limbs)
+        let mut limbs = self.0;
+        for_each_limb!(|index| unsafe {
+            limbs[index] = _mm256_set1_pd(self.as_lanes()[index][lane]);
+        });
+        Self(limbs)
     }
 
     #[inline(always)]
     fn find_zero_lanes(&self) -> LaneMask {
-        unsafe {
-            let (limbs, mut bits) = (compute_canonical_limbs(self), _mm256_setzero_si256());
-            for_each_limb!(|index| bits = _mm256_or_si256(bits, limbs[index]));
-            let is_zero = _mm256_cmpeq_epi64(bits, _mm256_setzero_si256());
-            _mm256_movemask_pd(_mm256_castsi256_pd(is_zero)) as LaneMask
-        }
+        self.find_lanes(|limbs| limbs == [0; LIMB_COUNT])
     }
 
     #[inline(always)]
     fn find_odd_lanes(&self) -> LaneMask {
-        unsafe {
-            let is_odd = _mm256_slli_epi64::<63>(compute_canonical_limbs(self)[0]);
-            _mm256_movemask_pd(_mm256_castsi256_pd(is_odd)) as LaneMask
-        }
+        self.find_lanes(|limbs| limbs[0] & 1 == 1)
+    }
+}
+
+impl Element {
+    #[inline(always)]
+    fn as_lanes(&self) -> &[[f64; LANE_COUNT]; LIMB_COUNT] {
+        // SAFETY: a vector is four initialized `f64`.
+        unsafe { &*self.0.as_ptr().cast() }
+    }
+
+    /// Returns the lanes whose canonical limbs satisfy `is_selected`.
+    fn find_lanes(&self, is_selected: impl Fn([i64; LIMB_COUNT]) -> bool) -> LaneMask {
+        (0..LANE_COUNT).fold(0, |mask, lane| {
+            let limbs = std::array::from_fn(|index| {
+                (self.as_lanes()[index][lane] / compute_power_of_two(get_bit_offset(index))) as i64
+            });
+            mask | LaneMask::from(is_selected(compute_canonical_limbs(limbs))) << lane
+        })
     }
 }
 
@@ -218,130 +245,169 @@ impl Summand<Avx2> for Product {
     #[inline(always)]
     fn add(&self, other: &Self) -> Element {
         let mut limbs = self.0;
-        for_each_limb!(|index| unsafe {
-            limbs[index] = _mm256_add_epi64(limbs[index], other.0[index]);
-        });
+        for_each_limb!(
+            |index| limbs[index] = unsafe { _mm256_add_pd(limbs[index], other.0[index]) }
+        );
         Element(limbs)
     }
 
-    /// Adds `2p`, each limb of which exceeds that of any `other`.
     #[inline(always)]
     fn subtract(&self, other: &Self) -> Element {
         let mut limbs = self.0;
-        for_each_limb!(|index| unsafe {
-            let modulus_limb = get_limb_mask(index) - if index == 0 { 18 } else { 0 };
-            let sum = _mm256_add_epi64(limbs[index], _mm256_set1_epi64x(2 * modulus_limb));
-            limbs[index] = _mm256_sub_epi64(sum, other.0[index]);
-        });
+        for_each_limb!(
+            |index| limbs[index] = unsafe { _mm256_sub_pd(limbs[index], other.0[index]) }
+        );
         Element(limbs)
     }
 }
 
-/// Column 0 is the largest, below `124.5 * (3 * 2^26 + 2^13)^2 < 2^62.2`. The function is not inlined,
-/// so that a point addition fits the micro-operation cache.
+/// The terms of a product that are multiples of one limb's weight. Their sum is
+/// `high + low`, minus the rounding offset of this column, plus that of the previous one, if any.
+///
+/// A term is at most about `2^43` times the next weight, and a wrapped one 19 times that. So each
+/// partial sum is below `97 * 2^43 < 2^50` times that weight, as the rounding offset requires.
+#[derive(Clone, Copy)]
+struct Column {
+    /// The rounding offset plus the terms, each rounded to a multiple of the next weight.
+    high: __m256d,
+    /// The rounding errors, each at most half of the next weight. The previous column's offset is
+    /// subtracted, so that its `high` can be added as it is.
+    low: __m256d,
+}
+
+type Columns = [Column; LIMB_COUNT];
+
+/// Returns a destination for [`add_term`].
+#[inline(always)]
+fn create_columns() -> Columns {
+    unsafe { [Column { high: _mm256_setzero_pd(), low: _mm256_setzero_pd() }; _] }
+}
+
+/// Adds `left * right`, the product of limbs `i` and `j`, to its column. Row 0 must come first.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_term(columns: &mut Columns, [i, j]: [usize; 2], left: __m256d, right: &__m256d) {
+    let column = &mut columns[(i + j) % LIMB_COUNT];
+    if i == 0 {
+        let mut offset = get_rounding_offset(j);
+        column.high = _mm256_fmadd_pd(left, *right, offset);
+        if j > 0 {
+            offset = _mm256_sub_pd(offset, get_rounding_offset(j - 1));
+        }
+        column.low = _mm256_fmadd_pd(left, *right, _mm256_sub_pd(offset, column.high));
+        return;
+    }
+    // The columns take 12 of the 16 registers. With intrinsics, LLVM spills them to hold `right`.
+    // SAFETY: the instructions only read `right`.
+    unsafe {
+        asm!(
+            "vmovapd {new_high}, [{right}]",
+            "vfmadd213pd {new_high}, {left}, {high}",
+            "vsubpd {high}, {high}, {new_high}",
+            "vfmadd231pd {high}, {left}, [{right}]",
+            "vaddpd {low}, {low}, {high}",
+            high = inout(ymm_reg) column.high => _,
+            new_high = out(ymm_reg) column.high,
+            low = inout(ymm_reg) column.low,
+            left = in(ymm_reg) left,
+            right = in(reg) right,
+            options(readonly, nostack, preserves_flags),
+        )
+    };
+}
+
+/// The function is not inlined, so that a point addition fits the micro-operation cache.
 #[inline(never)]
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 fn multiply_limbs(left: &Limbs, right: &Limbs) -> Product {
-    let mut columns = [_mm256_setzero_si256(); LIMB_COUNT];
-    for_each_limb!([9, 8, 7, 6, 5, 4, 3, 2, 1, 0], |i| {
-        // The columns take ten of the 16 registers, so each row reads `right` from memory again.
-        let (factors, right) = (scale_limb(left[i]), hide_address(right));
-        for_each_limb!(|j| add_term(&mut columns, [i, j], &factors, right[j]));
+    let mut columns = create_columns();
+    for_each_limb!(|i| {
+        let limb = hide_address(left)[i];
+        let factors = [limb, scale_limb(limb, WRAP_FACTOR)];
+        for_each_limb!(|j| add_term(
+            &mut columns,
+            [i, j],
+            factors[(i + j) / LIMB_COUNT],
+            &right[j]
+        ));
     });
-    propagate_carries(columns)
+    combine_columns(&columns)
 }
 
-/// Returns `limb` times `[[1, 2], [19, 38]]`. The last has 32 bits only for a limb of odd index.
 #[inline(always)]
-fn scale_limb(limb: __m256i) -> [[__m256i; 2]; 2] {
-    unsafe {
-        let folded = hide_value(_mm256_mul_epu32(limb, _mm256_set1_epi64x(19)));
-        [[limb, _mm256_add_epi32(limb, limb)], [folded, _mm256_add_epi32(folded, folded)]]
-    }
+fn scale_limb(limb: __m256d, factor: f64) -> __m256d {
+    unsafe { _mm256_mul_pd(limb, _mm256_set1_pd(factor)) }
 }
 
-/// Adds the product of limb `i`, whose multiples are `factors`, and limb `j`. Row 9 must come first.
-/// Two odd limbs have twice their column's weight, and columns from 10 on wrap with `2^255 = 19`.
+/// Column 5 has no wrapped term, so its rounded terms times 19 are also below `2^50`.
 #[inline(always)]
-fn add_term(columns: &mut Limbs, [i, j]: [usize; 2], factors: &[[__m256i; 2]; 2], other: __m256i) {
-    unsafe {
-        let term = _mm256_mul_epu32(factors[(i + j) / LIMB_COUNT][i & j & 1], other);
-        let column = &mut columns[(i + j) % LIMB_COUNT];
-        *column = hide_value(if i == 9 { term } else { _mm256_add_epi64(*column, term) });
-    }
+fn combine_columns(columns: &Columns) -> Product {
+    let (mut limbs, mut carries) = ([columns[0].low; LIMB_COUNT], [columns[0].high; LIMB_COUNT]);
+    for_each_limb!(|it| (limbs[it], carries[it]) = (columns[it].low, columns[it].high));
+    let last = LIMB_COUNT - 1;
+    carries[last] = unsafe { _mm256_sub_pd(carries[last], get_rounding_offset(last)) };
+    propagate_carries(add_carries(limbs, &carries))
 }
 
-/// Takes `limbs` below `2^63`. Two interleaved chains halve the latency.
+/// Takes `limbs` below `2^51` times their weights, and limb 5 below `2^48` times its weight.
 #[inline(always)]
 fn propagate_carries(mut limbs: Limbs) -> Product {
-    for_each_limb!([0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0], |index| unsafe {
-        let mut carry = extract_carry(limbs[index], index);
-        limbs[index] = _mm256_and_si256(limbs[index], _mm256_set1_epi64x(get_limb_mask(index)));
-        if index == LIMB_COUNT - 1 {
-            // Column 9 is below `2^58`, so its carry has 33 bits, one too many for the multiplier.
-            let triple =
-                hide_value(_mm256_add_epi64(hide_value(_mm256_add_epi64(carry, carry)), carry));
-            carry = _mm256_add_epi64(triple, _mm256_slli_epi64::<4>(carry));
-        }
-        let next_limb = &mut limbs[(index + 1) % LIMB_COUNT];
-        *next_limb = _mm256_add_epi64(*next_limb, carry);
+    let mut carries = limbs;
+    for_each_limb!(|index| unsafe {
+        let offset = get_rounding_offset(index);
+        carries[index] = _mm256_sub_pd(_mm256_add_pd(limbs[index], offset), offset);
+        limbs[index] = _mm256_sub_pd(limbs[index], carries[index]);
     });
-    Product(limbs)
+    Product(add_carries(limbs, &carries))
 }
 
+/// Adds each of `carries` to the next limb. The last one wraps with `2^255 = 19`.
 #[inline(always)]
-fn extract_carry(limb: __m256i, index: usize) -> __m256i {
-    match index % 2 {
-        0 => unsafe { _mm256_srli_epi64::<26>(limb) },
-        _ => unsafe { _mm256_srli_epi64::<25>(limb) },
-    }
-}
-
-/// Returns the limbs of the representative below `p`.
-#[inline(always)]
-fn compute_canonical_limbs(element: &Element) -> Limbs {
+fn add_carries(mut limbs: Limbs, carries: &Limbs) -> Limbs {
     unsafe {
-        let (mut limbs, factor) = (propagate_carries(element.0).0, _mm256_set1_epi64x(19));
-        // The value is now below `2p`, so it is at least `p` exactly if adding 19 sets bit 255.
-        let mut carry = factor;
-        for index in 0..LIMB_COUNT {
-            carry = extract_carry(_mm256_add_epi64(limbs[index], carry), index);
-        }
-        carry = _mm256_mul_epu32(carry, factor);
-        for index in 0..LIMB_COUNT {
-            let sum = _mm256_add_epi64(limbs[index], carry);
-            limbs[index] = _mm256_and_si256(sum, _mm256_set1_epi64x(get_limb_mask(index)));
-            carry = extract_carry(sum, index);
-        }
-        limbs
+        limbs[0] = _mm256_fmadd_pd(carries[LIMB_COUNT - 1], _mm256_set1_pd(WRAP_FACTOR), limbs[0]);
+        for_each_limb!([1, 2, 3, 4, 5], |index| {
+            limbs[index] = _mm256_add_pd(limbs[index], carries[index - 1]);
+        });
     }
+    limbs
 }
 
-/// Transposes a 4 by 4 matrix of 64-bit words.
+/// Returns the non-negative limbs of the representative below `p`, in units of their weights.
+fn compute_canonical_limbs(mut limbs: [i64; LIMB_COUNT]) -> [i64; LIMB_COUNT] {
+    // Adds `carry` to the value, and removes and returns its quotient by `2^255`.
+    let add_carry = |limbs: &mut [i64; LIMB_COUNT], mut carry: i64| {
+        for index in 0..LIMB_COUNT {
+            let sum = limbs[index] + carry;
+            carry = sum >> get_limb_width(index);
+            limbs[index] = sum - (carry << get_limb_width(index));
+        }
+        carry
+    };
+    // The first quotient is small and the second is -1, 0 or 1, so the third is 0. The value plus 19
+    // is then in `0..2^255`. Without that 19 it is below `p`, and if it is negative, `p` is added.
+    let mut carry = 19;
+    for _ in 0..3 {
+        carry = 19 * add_carry(&mut limbs, carry);
+    }
+    let borrow = add_carry(&mut limbs, -19);
+    add_carry(&mut limbs, 19 * borrow);
+    limbs
+}
+
+/// Transposes a 4 by 4 matrix.
 #[inline(always)]
-fn transpose_block([a, b, c, d]: [__m256i; LANE_COUNT]) -> [__m256i; LANE_COUNT] {
+fn transpose_block([a, b, c, d]: [__m256d; LANE_COUNT]) -> [__m256d; LANE_COUNT] {
     unsafe {
-        let even = [_mm256_unpacklo_epi64(a, b), _mm256_unpacklo_epi64(c, d)];
-        let odd = [_mm256_unpackhi_epi64(a, b), _mm256_unpackhi_epi64(c, d)];
+        let even = [_mm256_unpacklo_pd(a, b), _mm256_unpacklo_pd(c, d)];
+        let odd = [_mm256_unpackhi_pd(a, b), _mm256_unpackhi_pd(c, d)];
         [
-            _mm256_permute2x128_si256::<0x20>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x20>(odd[0], odd[1]),
-            _mm256_permute2x128_si256::<0x31>(even[0], even[1]),
-            _mm256_permute2x128_si256::<0x31>(odd[0], odd[1]),
+            _mm256_permute2f128_pd::<0x20>(even[0], even[1]),
+            _mm256_permute2f128_pd::<0x20>(odd[0], odd[1]),
+            _mm256_permute2f128_pd::<0x31>(even[0], even[1]),
+            _mm256_permute2f128_pd::<0x31>(odd[0], odd[1]),
         ]
     }
-}
-
-/// An optimization barrier without instructions. LLVM otherwise reassociates the column sums, which
-/// spills the terms, and emits 64-bit multiplications for factors whose upper halves it knows.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn hide_value(mut value: __m256i) -> __m256i {
-    // SAFETY: the template is a comment.
-    unsafe {
-        asm!("/* {0} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags))
-    };
-    value
 }
 
 /// Returns `limbs` through an optimization barrier, so that earlier loads from it are not reused.

@@ -3,18 +3,20 @@
 use super::{field::*, *};
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
-use num_bigint::BigUint;
+use num_bigint::{BigInt, BigUint};
 use rand::SeedableRng;
 
 /// The representation of a backend's factors.
 trait LimbLayout: Field {
     const LIMB_WIDTHS: &[usize];
+    const HAS_SIGNED_LIMBS: bool;
     fn get_max_limb(width: usize) -> i64;
     fn create_element(self, limbs: &[i64]) -> Self::Element;
 }
 
 impl LimbLayout for Avx512 {
     const LIMB_WIDTHS: &[usize] = &[51; 5];
+    const HAS_SIGNED_LIMBS: bool = false;
 
     fn get_max_limb(width: usize) -> i64 {
         (2 << width) - 1
@@ -26,10 +28,11 @@ impl LimbLayout for Avx512 {
 }
 
 impl LimbLayout for Avx2 {
-    const LIMB_WIDTHS: &[usize] = [[26, 25]; 5].as_flattened();
+    const LIMB_WIDTHS: &[usize] = [[43, 42]; 3].as_flattened();
+    const HAS_SIGNED_LIMBS: bool = true;
 
     fn get_max_limb(width: usize) -> i64 {
-        (3 << width) + (1 << 13) - 1
+        (1 << width) + (1 << 12)
     }
 
     fn create_element(self, limbs: &[i64]) -> Self::Element {
@@ -50,7 +53,7 @@ macro_rules! define_backend_tests {
             }
 
             #[test]
-            #[cfg_attr(not(host_has_avx2), ignore = "needs a CPU with AVX2")]
+            #[cfg_attr(not(host_has_avx2), ignore = "needs a CPU with AVX2 and FMA")]
             fn with_avx2() {
                 $name(Avx2::detect().unwrap(), &mut ChaCha20Rng::seed_from_u64(1));
             }
@@ -86,16 +89,22 @@ fn assert_value<F: Field>(field: F, actual: &F::Element, expected: BigUint) {
 /// Returns a factor with limbs at or near their bounds, and its value.
 fn draw_factor<F: LimbLayout>(field: F, rng: &mut ChaCha20Rng) -> (F::Element, BigUint) {
     let common_kind = rng.random_bool(0.5).then(|| rng.random_range(0..6));
+    let negative_share =
+        if F::HAS_SIGNED_LIMBS { [0.0, 0.5, 1.0][rng.random_range(0..3)] } else { 0.0 };
     let draw_limb = |width: &usize| {
         let max_limb = F::get_max_limb(*width);
         let large_limb = max_limb - rng.random_range(0..1 << (width / 2));
         let limbs = [0, 1, (1 << width) - 1, max_limb, large_limb, rng.random_range(0..max_limb)];
-        limbs[common_kind.unwrap_or_else(|| rng.random_range(0..6))]
+        let limb = limbs[common_kind.unwrap_or_else(|| rng.random_range(0..6))];
+        if rng.random_bool(negative_share) { -limb } else { limb }
     };
     let limbs: Vec<i64> = F::LIMB_WIDTHS.iter().map(draw_limb).collect();
     let terms = limbs.iter().zip(F::LIMB_WIDTHS);
-    let value = terms.rfold(BigUint::ZERO, |sum, (limb, width)| (sum << width) + *limb as u64);
-    (field.create_element(&limbs), value)
+    let value = terms.rfold(BigInt::ZERO, |sum, (limb, width)| (sum << width) + limb);
+    (
+        field.create_element(&limbs),
+        (value + BigInt::from(get_modulus() * 2u8)).to_biguint().unwrap(),
+    )
 }
 
 fn the_largest_limbs_do_not_overflow<F: LimbLayout>(field: F, rng: &mut ChaCha20Rng) {
@@ -119,8 +128,8 @@ fn zero_and_parity_are_those_of_the_value_below_the_modulus<F: LimbLayout>(
     field: F,
     _: &mut ChaCha20Rng,
 ) {
-    for multiple in 0..=2 {
-        for offset in -18 * multiple..=36 {
+    for multiple in if F::HAS_SIGNED_LIMBS { -2 } else { 0 }..=2 {
+        for offset in if F::HAS_SIGNED_LIMBS { -36 } else { -18 * multiple }..=36 {
             let mut limbs: Vec<i64> =
                 F::LIMB_WIDTHS.iter().map(|width| ((1 << width) - 1) * multiple).collect();
             limbs[0] += offset - 18 * multiple;
