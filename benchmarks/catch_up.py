@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One of seven servers misses a long history and returns under load, while two peers lie.
-It is then killed and restarted on its intact disk. Each server stores about 220 B an event."""
+A server with the whole log is then killed and restarted. Each server stores about 400 B an event."""
 
 import argparse
 import bisect
@@ -20,12 +20,14 @@ from cluster import (
 
 SERVER_COUNT = 7
 RETURNING_INDEX = 6
+# The returning server may have installed a snapshot, and then lacks most of the log.
+RESTARTED_INDEX = 3
 LIAR_BEHAVIOURS = {4: "false-history", 5: "stall-history"}
 FRESHNESS_BOUND_SECONDS = 5
 
 
-def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> None:
-    """Starts the returning server, and prints when it reaches each stage. At most `max_day_count` proofs count."""
+def observe_return(cluster: Cluster, index: int, core_count: int, max_day_count: int) -> None:
+    """Starts server `index`, and prints when it reaches each stage. At most `max_day_count` proofs count."""
     times: list[float] = []
     positions: list[int] = []
 
@@ -38,17 +40,17 @@ def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> Non
     while not times or times[-1] - times[0] < FRESHNESS_BOUND_SECONDS:
         target = sample_reference()
         time.sleep(0.05)
-    cluster.evict_page_cache(RETURNING_INDEX)
+    cluster.evict_page_cache(index)
     started_at = time.monotonic()
-    cluster.start_server(RETURNING_INDEX, ["taskset", "--cpu-list", f"0-{core_count - 1}", RAMPART, "run"])
-    initial = cluster.wait_for_status(RETURNING_INDEX, lambda _: True)
+    cluster.start_server(index, ["taskset", "--cpu-list", f"0-{core_count - 1}", RAMPART, "run"])
+    initial = cluster.wait_for_status(index, lambda _: True)
     stages = {"labelled_read": time.monotonic() - started_at}
     target_day = min(target["day"], initial["day"] + max_day_count)
     peak_anonymous_bytes = peak_resident_bytes = 0.0
     while len(stages) < 4:
         sample_reference()
         requested_at = time.monotonic()
-        status, metrics = cluster.get_status(RETURNING_INDEX), cluster.get_metrics(RETURNING_INDEX)
+        status, metrics = cluster.get_status(index), cluster.get_metrics(index)
         saved_position = positions[bisect.bisect(times, requested_at - FRESHNESS_BOUND_SECONDS) - 1]
         is_current = status["state"] == "current"
         assert not is_current or status["committed_position"] >= saved_position, f"current too early: {status}"
@@ -61,7 +63,7 @@ def observe_return(cluster: Cluster, core_count: int, max_day_count: int) -> Non
             if is_reached and stage not in stages:
                 stages[stage] = requested_at - started_at
                 if stage == "downloaded":
-                    thread_seconds = cluster.read_thread_cpu_seconds([RETURNING_INDEX])
+                    thread_seconds = cluster.read_thread_cpu_seconds([index])
         peak_anonymous_bytes = max(peak_anonymous_bytes, metrics["process_anonymous_bytes"])
         peak_resident_bytes = max(peak_resident_bytes, metrics["process_resident_bytes"])
         time.sleep(0.05)
@@ -116,12 +118,12 @@ def main() -> None:
             cluster.wait_for_status(index, lambda status: status["catch_up_target"] is None)
         bench = cluster.start_bench(
             *["--rate", arguments.live_rate, "--seconds", arguments.live_seconds],
-            *["--exclude", f"{accomplices},{RETURNING_INDEX}"],
+            *["--exclude", f"{accomplices},{RETURNING_INDEX},{RESTARTED_INDEX}"],
         )
-        observe_return(cluster, arguments.cores, arguments.days)
+        observe_return(cluster, RETURNING_INDEX, arguments.cores, arguments.days)
         for _ in range(arguments.restarts):
-            cluster.kill_server(RETURNING_INDEX)
-            observe_return(cluster, arguments.cores, arguments.days)
+            cluster.kill_server(RESTARTED_INDEX)
+            observe_return(cluster, RESTARTED_INDEX, arguments.cores, arguments.days)
         if bench[0].poll() is not None:
             print("warning: the load ended before the last restart; raise --live-seconds")
         print_report("live", wait_for_report(bench))
