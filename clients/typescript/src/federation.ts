@@ -110,10 +110,16 @@ export class Federation {
     this.transitions.push(transition);
   }
 
-  /** At a transition's position, the old members sign only its own commit. */
-  private selectSigners({ checkpoint }: Certificate): Configuration {
-    const isTransition = this.transitions.some(({ certificate }) => isSameCommit(certificate.checkpoint, checkpoint));
-    return this.findConfiguration(checkpoint.log_size + (isTransition ? 0 : 1));
+  /** At a transition's position, the old members sign only its own commit. They sign no later `commit_index` at all. */
+  private selectSigners({ checkpoint }: Pick<Certificate, "checkpoint">): Configuration {
+    const isPassed = ({ certificate: { checkpoint: final } }: Transition) =>
+      final.commit_index < checkpoint.commit_index || (final.log_size <= checkpoint.log_size && !isSameCommit(final, checkpoint));
+    return this.configurations[this.transitions.findLastIndex(isPassed) + 1]!;
+  }
+
+  /** Returns whether `checkpoint` names the members that must sign it. A further transition can change that. */
+  hasExpectedSigners(checkpoint: Certificate["checkpoint"]): boolean {
+    return checkpoint.committee_digest === this.selectSigners({ checkpoint }).committeeDigest;
   }
 
   /** Throws unless `certificate` names the members that must sign it. */

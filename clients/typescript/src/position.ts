@@ -20,9 +20,11 @@ const MAX_ORDER_REPLY_BYTES = (MAX_PROVEN_ORDER_COUNT + 1) * (32 << 10);
 /** The limit on the retries of one server's failed requests in one query. */
 const MAX_RETRY_COUNT = 4;
 
+const EMPTY_CHECKPOINT = { commit_index: 0, log_size: 0, log_root: hashBytes(new Uint8Array()) };
+
 /** Knows the newest checkpoint that a certificate has proved. No server can forge it, or replace it by an older one. */
 export class PositionTracker {
-  private checkpoint = { commit_index: 0, log_size: 0, log_root: hashBytes(new Uint8Array()) };
+  private verifiedCheckpoint?: Certificate["checkpoint"];
   /** Whether a poll of all servers has had the reply of a `current` one. */
   private hasPolled = false;
   private sharedEpochPoll?: Promise<void>;
@@ -35,6 +37,11 @@ export class PositionTracker {
     private readonly federation: Federation,
     private readonly servers: ServerList,
   ) {}
+
+  /** A transition that has arrived since the verification can show that retired keys have signed it. */
+  private get checkpoint(): typeof EMPTY_CHECKPOINT {
+    return this.verifiedCheckpoint && this.federation.hasExpectedSigners(this.verifiedCheckpoint) ? this.verifiedCheckpoint : EMPTY_CHECKPOINT;
+  }
 
   /** Asks all servers: `f + 1` replies of `current` servers include a recent one. Concurrent calls share one query. */
   fetchPosition(): Promise<number> {
@@ -52,7 +59,7 @@ export class PositionTracker {
     const isNewer = () => (checkpoint.commit_index - this.checkpoint.commit_index || checkpoint.log_size - this.checkpoint.log_size) > 0;
     if (this.isLaterEpoch(certificate) || (isNewer() && checkpoint.log_size !== this.checkpoint.log_size)) {
       yield* this.federation.verifyCertificateInSteps(certificate);
-      if (isNewer()) this.checkpoint = { ...checkpoint };
+      if (isNewer()) this.verifiedCheckpoint = { ...checkpoint };
     }
     this.checkEpoch(certificate);
   }

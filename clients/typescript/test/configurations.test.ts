@@ -39,6 +39,16 @@ test("chains and their receipts give the published results", () => {
   }
 });
 
+test("a later epoch of retired keys does not outdate the members' certificates", TEST_OPTIONS, async (context) => {
+  const { configurations } = vectors;
+  let { certificate } = vectors.invalid[5]!.receipt as Receipt;
+  const url = await startHttpServer(context, (_, response) => sendJson(response, 200, { certificate, configuration_number: 3, configurations }));
+  const client = new Client(createFederation([]), [url]);
+  assert.equal(await client.fetchPosition(), certificate.checkpoint.log_size);
+  ({ certificate } = configurations[2]!);
+  assert.equal(await client.fetchPosition(), certificate.checkpoint.log_size);
+});
+
 test("a client fetches the chain for unknown signers, and stops at a conflict with its stored chain", TEST_OPTIONS, async (context) => {
   let { certificate } = vectors.configurations[2]!;
   const url = await startHttpServer(context, (request, response) => {

@@ -180,7 +180,9 @@ impl FederationClient {
 
     /// Records a verified checkpoint. Fails if a later epoch is known, which may have voided it.
     pub(crate) fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ErrorCause> {
-        let mut known = self.lock_known_checkpoint();
+        let (chain, mut known) = (self.get_verifier().get_chain(), self.lock_known_checkpoint());
+        // A transition that has arrived since can show that retired keys have signed it.
+        known.take_if(|it| chain.check_committee(it).is_err());
         let known = known.get_or_insert(*checkpoint);
         *known = std::cmp::max_by_key(*checkpoint, *known, |it| (it.commit_index, it.log_size));
         check_epoch(checkpoint, known.commit_index.get_epoch())

@@ -251,6 +251,32 @@ async fn a_client_follows_the_chain_of_configurations_and_stops_at_a_conflict() 
     }
 }
 
+/// The first client knows the transition before the liar's reply, and the second one only afterwards.
+#[tokio::test]
+async fn a_later_epoch_of_retired_keys_does_not_outdate_the_members_certificates() {
+    let vectors: Value = include_str!("../../../docs/vectors/configurations.json").parse().unwrap();
+    let federation = Arc::new(Federation::from_json(&vectors["genesis"].to_string()).unwrap());
+    let chain: ConfigurationsReply = serde_json::from_value(vectors.clone()).unwrap();
+    let start_server = |certificate: &Value, delay_ms| {
+        let mut body = json!(chain);
+        body["certificate"] = certificate.clone();
+        start_mock_server(move |_| {
+            std::thread::sleep(Duration::from_millis(delay_ms));
+            Some(build_reply(200, "current", body.to_string().as_bytes()))
+        })
+    };
+    let urls = [
+        start_server(&vectors["invalid"][5]["receipt"]["certificate"], 0),
+        start_server(&vectors["configurations"][2]["certificate"], 100),
+    ];
+    for transitions in [chain.configurations.clone(), Vec::new()] {
+        let client = FederationClient::new(federation.clone(), &urls).unwrap();
+        client.import_chain(transitions).unwrap();
+        let cursor = client.fetch_current_cursor().await.unwrap();
+        assert_eq!((cursor.get_position(), cursor.get_epoch()), (Position(6), Epoch(0)));
+    }
+}
+
 #[tokio::test]
 async fn witnesses_of_a_later_epoch_prove_an_expiry() {
     let servers = MockServers::start([(); 2].map(|()| build_log("new", 7, EPOCH_1 + 1)));

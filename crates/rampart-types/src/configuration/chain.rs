@@ -173,13 +173,8 @@ impl ConfigurationChain {
     /// Returns whether only keys that are not retired could certify `checkpoint` or one that differs
     /// from it: it names the newest members, or it is the transition to them.
     pub fn is_current_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
-        let index = checkpoint.commit_index;
         checkpoint.committee_digest == self.latest.committee_digest
-            || self.find_last_handover().is_some_and(|it| {
-                it.certificate.checkpoint == *checkpoint
-                    || (it.matches_checkpoint(checkpoint)
-                        && index == index.get_epoch().get_start_index())
-            })
+            || self.find_last_handover().is_some_and(|it| it.certificate.checkpoint == *checkpoint)
     }
 
     /// Checks that `checkpoint` names the members that must sign it.
@@ -212,14 +207,18 @@ impl ConfigurationChain {
     }
 
     /// At a final position, the old members sign only the final commit. Empty commits of the next
-    /// members can follow it.
+    /// members can follow it. Nor do the old members sign a later `commit_index`, with which their
+    /// stolen keys could announce an epoch that outdates every true certificate.
     fn select_checkpoint_signers(&self, checkpoint: &Checkpoint) -> &SignerSet {
         let index = self.find_configuration_number(checkpoint.log_size).0 as usize;
         let follows_transition = self.transitions.get(index).is_some_and(|transition| {
             get_final_position(transition) == checkpoint.log_size
                 && !transition.matches_checkpoint(checkpoint)
         });
-        &self.signer_sets[index + usize::from(follows_transition)]
+        let is_earlier =
+            |it: &Transition| it.certificate.checkpoint.commit_index < checkpoint.commit_index;
+        let earlier_count = self.transitions.iter().rposition(is_earlier).map_or(0, |it| it + 1);
+        &self.signer_sets[earlier_count.max(index + usize::from(follows_transition))]
     }
 
     fn verify_signers(

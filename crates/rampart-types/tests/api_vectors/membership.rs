@@ -128,7 +128,7 @@ pub fn build_chain_vectors() -> Value {
                 }));
             };
             add_invalid("the chain is truncated", 1, "committee_digest", log.build_receipt(2));
-            let receipt = retired_log.build_receipt(2);
+            let (receipt, final_log) = (retired_log.build_receipt(2), retired_log.clone());
             add_invalid("a retired quorum signs an empty commit", 2, "committee_digest", receipt);
             retired_log.append_day_end();
             let receipt = retired_log.build_receipt(position + 1);
@@ -138,6 +138,16 @@ pub fn build_chain_vectors() -> Value {
             let receipt = mixed_log.build_receipt(position + 1);
             add_invalid("a retired quorum signs a later day", 2, "day_certificate", receipt);
             conflicting_transition = json!(retired_log.switch_configuration(change));
+            let mut resumed_log = TestLog { commit_index: Epoch(1).get_start_index(), ..final_log };
+            let Transition { certificate, .. } =
+                resumed_log.clone().switch_configuration(transition.change.clone());
+            let receipt = Receipt { certificate, ..resumed_log.build_receipt(2) };
+            let name = "a retired quorum signs its final commit in a later epoch";
+            add_invalid(name, 2, "committee_digest", receipt);
+            resumed_log.entries.pop();
+            let receipt = resumed_log.build_receipt(2);
+            let name = "a retired quorum signs an earlier entry in a later epoch";
+            add_invalid(name, 2, "committee_digest", receipt);
         }
         let configuration = &log.federation.configuration;
         results.push(json!({
