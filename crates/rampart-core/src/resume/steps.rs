@@ -9,7 +9,7 @@ use super::rules::{check_epoch, check_export, compare_with_plan, select_epoch};
 use super::signatures::{PlanQuorum, format_signature_name, read_signatures};
 use super::{PLAN_FILE_NAME, ResumeMachine, ResumeStore, ResumeWrite, StepOutcome};
 use crate::Context;
-use crate::ledger::EpochStart;
+use crate::ledger::{EpochStart, StoreError};
 use crate::protocol::Commit;
 use anyhow::{Context as _, Result, ensure};
 use rampart_types::{Checkpoint, Epoch, ServerSet, Statement};
@@ -333,7 +333,11 @@ fn find_conflicts(
     certificates: &[KnownCertificate],
     start: &EpochStart,
 ) -> Result<PlanConflicts> {
-    let is_prefix = |checkpoint| Ok(start.extends_checkpoint(checkpoint)?);
+    let is_prefix = |checkpoint| match start.extends_checkpoint(checkpoint) {
+        // As on a running server (R7), a pruned root is not compared.
+        Err(StoreError::Pruned(_)) => Ok(true),
+        result => Ok(result?),
+    };
     let mut conflicts = PlanConflicts::new(start.get_checkpoint());
     conflicts.check_certificates(certificates, participant.get_log_epoch(), &is_prefix)?;
     conflicts.check_own_signatures(&list_own_signatures(participant, own), &is_prefix)?;

@@ -4,7 +4,7 @@ use crate::{pruning, support::*};
 use rampart_core::protocol::{ConsensusMessage, Message};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
-    LinkEffect, LinkRule, MemberChanges, Operators, ResumeFiles, Scenario, Simulation,
+    CrashKind, LinkEffect, LinkRule, MemberChanges, Operators, ResumeFiles, Scenario, Simulation,
 };
 use rampart_types::{Checkpoint, Committee, Epoch, Round, ServerIndex, ServerSet};
 use rand::RngExt;
@@ -49,6 +49,25 @@ fn a_resume_of_pruned_servers_seals_the_voided_segments_again_and_keeps_all_hist
         assert_eq!(operators.restore_commits()?.checkpoint.commit_index.get_epoch(), Epoch(1));
         (0..2).for_each(|server| operators.simulation.stop_server(ServerIndex(server)));
         pruning::read_sealed_history(&mut operators.simulation, 3)
+    });
+}
+
+/// The export of server 3 has a certificate whose root the planner and the signers have pruned.
+#[test]
+fn an_export_that_ends_in_pruned_history_blocks_no_resume() {
+    run_seeds(4, |seed| {
+        let mut operators =
+            start_operators(Scenario { seed, ..pruning::create_pruning_scenario(4) })?;
+        let simulation = &mut operators.simulation;
+        simulation.run_until("server 3 ends within a stripe", |it| {
+            !get_view(it, 3).get_served_size().0.is_multiple_of(2)
+        })?;
+        simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+        pruning::wait_for_pruning(simulation, build_set(0..3), 3)?;
+        operators.stop_servers();
+        assert!(operators.run_attempt(operators.servers)?.is_some(), "no server has planned");
+        assert_eq!(operators.restore_commits()?.checkpoint.commit_index.get_epoch(), Epoch(1));
+        Ok(())
     });
 }
 
