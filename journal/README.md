@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Repair under attack](repair-under-attack.md)
 - [Repairing a few twins](few-twins.md)
 - [Resume in a new epoch](resume.md)
+- [Review of changes of configuration, the resume and vote policies](membership-review.md)
 - [Review of consensus](consensus-review.md)
 - [Review of the redesign](redesign-review.md)
 - [Review of the short-wave commit rule](short-wave-review.md)

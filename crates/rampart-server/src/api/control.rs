@@ -137,7 +137,7 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
     announcement
         .into_iter()
         .chain(seals)
-        .chain(handle.get_member_report().policy_votes.iter().cloned())
+        .chain(handle.get_member_report().policy_vote.clone())
         .chain(state.find_missing_ready_record(&member.identity_key))
         .collect()
 }

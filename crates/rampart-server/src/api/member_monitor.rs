@@ -24,7 +24,7 @@ pub(crate) struct MemberReport {
     pub absent_ms: BTreeMap<MemberId, u64>,
     /// Those members, and the excluded ones.
     pub failed_members: ServerSet,
-    pub policy_votes: Vec<Record>,
+    pub policy_vote: Option<Record>,
 }
 
 /// Publishes a [`MemberReport`] regularly, forever.
@@ -91,9 +91,8 @@ fn build_report(
             .map_or(0, |(_, index)| proposals.filter(|it| it.lacks_vote(index)).count()),
         waiting_reason: find_waiting_reason(state),
     };
-    let policy_votes =
-        own.map_or(Vec::new(), |(id, _)| policy.list_missing_votes(state, &id, &observations));
-    MemberReport { status, absent_ms, failed_members, policy_votes }
+    let policy_vote = own.and_then(|(id, _)| policy.select_next_vote(state, &id, &observations));
+    MemberReport { status, absent_ms, failed_members, policy_vote }
 }
 
 async fn read_observations(path: PathBuf) -> Observations {

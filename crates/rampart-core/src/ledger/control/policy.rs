@@ -29,8 +29,21 @@ impl Default for VotePolicy {
 }
 
 impl VotePolicy {
-    /// Returns the votes of the member `own_id` on the open proposals that lack one.
-    pub fn list_missing_votes(
+    /// Returns the one vote that the member `own_id` sends after a sample.
+    ///
+    /// Each faulty member can replace its proposal before the votes arrive. Votes on all supported
+    /// proposals would then add `f * q` events to the log after every sample.
+    pub fn select_next_vote(
+        &self,
+        state: &ControlState,
+        own_id: &MemberId,
+        observations: &Observations,
+    ) -> Option<Record> {
+        self.list_missing_votes(state, own_id, observations).into_iter().next()
+    }
+
+    /// Returns the votes of the member `own_id` on the open proposals that lack one, the oldest first.
+    pub(super) fn list_missing_votes(
         &self,
         state: &ControlState,
         own_id: &MemberId,
@@ -44,7 +57,9 @@ impl VotePolicy {
                 && proposal.actions.iter().all(is_permitted)
                 && plan_proposal(configuration, &*proposal.actions).is_ok()
         });
-        supported.map(|proposal| Record::PolicyVote { proposal_id: proposal.id }).collect()
+        let mut supported: Vec<_> = supported.collect();
+        supported.sort_by_key(|proposal| proposal.progress.queued_at.position);
+        supported.iter().map(|proposal| Record::PolicyVote { proposal_id: proposal.id }).collect()
     }
 
     fn supports_proposal(

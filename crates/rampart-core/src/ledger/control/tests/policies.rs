@@ -87,6 +87,25 @@ fn removal_gets_a_vote_after_30_days_of_absence_that_this_server_has_observed() 
 }
 
 #[test]
+fn replaced_proposals_of_faulty_members_get_one_vote_a_sample_and_delay_no_older_one() {
+    let mut log = TestLog::new(20);
+    let mut voter = TestVoter::new(&log, 10, VotePolicy::default());
+    voter.run_hours(&log, 30 * 24, &[19], true);
+    let removal = [Action::Remove(log.founders[19])];
+    let replace_proposals =
+        |log: &mut TestLog| Vec::from_iter((0..6).map(|it| log.propose(it, removal.clone())));
+    let observations = voter.observer.collect_confirmed_observations();
+    let select_vote =
+        |log: &TestLog| voter.policy.select_next_vote(&log.state, &log.founders[10], &observations);
+    let proposal_id = replace_proposals(&mut log)[0];
+    assert_eq!(voter.list_votes(&log).len(), 6);
+    assert_eq!(select_vote(&log), Some(Record::PolicyVote { proposal_id }));
+    let proposal_id = log.propose(11, removal.clone());
+    replace_proposals(&mut log);
+    assert_eq!(select_vote(&log), Some(Record::PolicyVote { proposal_id }));
+}
+
+#[test]
 fn policy_vote_never_replaces_an_operators_vote() {
     let mut log = TestLog::new(4);
     let proposal_id = log.propose(0, [set_parameter("gc_depth", 50)]);
