@@ -14,4 +14,4 @@ The same review found three more ways to replace a shard by a worse one:
 | A server's start removes the import's `NAME.0.tmp`, and its repair creates that name again. The import renames the incomplete file | Temporary names start at a random index |
 | The mover removes an outdated copy from an earlier `file://` store without a sync. After a power loss that copy is back, and is moved over the newer one | `DirectoryStore::remove_object` syncs the directory |
 
-**Tests:** the last four of `stores::shards::tests`, and `storage_faults::stale_files::a_removed_object_stays_removed_after_a_power_loss`.
+**Tests:** the four tests of writers in `stores::shards::tests`, and `storage_faults::stale_files::a_removed_object_stays_removed_after_a_power_loss`.

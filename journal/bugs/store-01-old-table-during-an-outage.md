@@ -4,7 +4,8 @@
 - **Cause:** not the table, as first assumed. Only the sealer's replay records certified seals, and it stopped at the first shard that it could not start. The member kept asking for the replaced generation, which its peers had deleted. A `data/` that refused new shards had the same effect.
 - **Fix:** the sealer continues without that shard, as it does on a full disk. If the segment's check fails on the store, it keeps its progress and reads on. It encodes the segment again only once a shard can be started.
 - **Rejected:** recording seals from the control state, which holds only the latest one.
-- **Test:** `simulation::orders::a_member_without_its_shard_store_serves_a_new_generation_of_a_pruned_segment`.
+- **Tests:** `simulation::orders::a_member_without_its_shard_store_serves_a_new_generation_of_a_pruned_segment`, and `a_member_that_starts_without_its_shard_store_serves_a_new_generation` on real processes.
+  Beside archives, the latter once passed without the fix, so all its servers prune.
 
 ## The same lag in the handover
 

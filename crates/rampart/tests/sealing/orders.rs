@@ -26,15 +26,20 @@ fn a_member_that_starts_without_its_shard_store_serves_a_new_generation() {
     let mut cluster = start_cluster_with_policy();
     let directory = cluster.get_directory().to_owned();
     let format_url = |name: &str| format!("file://{}/{name}", directory.display());
-    restart_with(&mut cluster, 3, |config| {
-        config.max_disk_bytes = Some(DiskLimit::Bytes(1));
-        config.shard_store_url = Some(format_url("shards"));
-    });
+    // An archive could supply the replaced generation until it has rewritten the segment.
+    for server in 0..4 {
+        restart_with(&mut cluster, server, |config| {
+            config.max_disk_bytes = Some(DiskLimit::Bytes(1));
+            config.shard_store_url = (server == 3).then(|| format_url("shards"));
+        });
+    }
     let position = save_post(&cluster);
     register_accounts(&cluster, 10..2600);
-    wait_until("the member prunes the position", || {
-        Probe::new(&cluster, 3).fetch_status().body.history.first_indexed_position > position
-    });
+    for probe in (0..4).map(|server| Probe::new(&cluster, server)) {
+        wait_until("the position is pruned", || {
+            probe.fetch_status().body.history.first_indexed_position > position
+        });
+    }
     cluster.kill(3);
     std::fs::rename(directory.join("shards"), directory.join("unmounted")).unwrap();
     cluster.start_server(3);
