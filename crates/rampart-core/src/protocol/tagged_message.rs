@@ -27,6 +27,9 @@ impl BorshDeserialize for TaggedMessage {
                 "message has two configuration tags",
             ));
         }
+        if configuration_number == ConfigurationNumber(0) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "configuration 0 has no tag"));
+        }
         let prefix: [u8; 1] = [variant_index];
         let mut reader: &mut dyn Read = &mut prefix.as_slice().chain(reader);
         let message = Box::new(ConsensusMessage::deserialize_reader(&mut reader)?);
@@ -97,6 +100,13 @@ mod tests {
         assert!(matches!(decoded.remove_tag(), ConsensusMessage::DiskLost));
         let nested = [bytes[..5].repeat(100_000), bytes].concat();
         assert!(borsh::from_slice::<ConsensusMessage>(&nested).is_err());
+    }
+
+    #[test]
+    fn a_tag_of_configuration_0_does_not_decode() {
+        let bytes =
+            encode(&(*TAGGED_VARIANT_INDEX, ConfigurationNumber(0), ConsensusMessage::DiskLost));
+        assert!(borsh::from_slice::<ConsensusMessage>(&bytes).is_err());
     }
 
     #[test]
