@@ -50,8 +50,8 @@ capacity, a third of a second of that load is 5 s of work. In that time the serv
 CPU does not decide either, because the slowest of a quorum sets the rate. So no rule at admission removes the first seconds; a `round_payload_bytes` that fits the hardware
 bounds them. Where rounds alone take over 90% of the CPU time, the model also stays at 6 to 8 s. It lacks the pacing by CPU time of real servers. 400 servers were not run again.
 
-**Tests.** `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds` and
-`a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies`. Expected to fail:
+**Tests.** `a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies`. Expected to fail:
+`servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`, where 10 of the seeds 0 to 11 exceed 5 s with compact vertices (at most 6.6 s), and
 `the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds`.
 
 **Cost.** Up to 24% fewer events are admitted in these modelled overloads for causes 1 and 2, and up to 20% for cause 3.

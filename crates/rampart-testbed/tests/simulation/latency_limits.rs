@@ -15,6 +15,8 @@ use std::time::Duration;
 const PEAK_ARGUMENTS: &str =
     "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --seconds 8";
 
+const THOUSAND_SERVER_RESOURCES: &str = "--uplink-mbit 6 --rate 930 --machine-packet-rate 800";
+
 /// The results beyond which an expected failure is a regression.
 struct RegressionBounds {
     p99_seconds: u64,
@@ -239,15 +241,20 @@ fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
 #[test]
 #[should_panic(expected = "known issue K30")]
 fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers() {
-    let (arguments, resources) =
-        ("--servers 31 --seconds 8", "--uplink-mbit 6 --rate 930 --machine-packet-rate 800");
-    let p99 = measure_p99(&format!("{arguments} {resources} --canonical-vertices"), 6);
-    assert!(p99 < Duration::from_secs(11), "regression of K30: {p99:?}");
     assert_known_latency(
         "K30",
-        arguments,
+        "--servers 31 --seconds 8",
         "--uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
-        resources,
+        THOUSAND_SERVER_RESOURCES,
         RegressionBounds::new(11, 22),
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue K30")]
+fn at_most_6_percent_are_refused_with_the_resources_for_each_peer_of_1000_servers() {
+    let report = run_model(&format!("--servers 31 --seconds 8 {THOUSAND_SERVER_RESOURCES}"));
+    assert_refused_percent(&report, 22);
+    let offered_count = report.admitted_count as u64 + report.refused_count;
+    assert!(100 * report.refused_count <= 6 * offered_count, "known issue K30: {report:?}");
 }

@@ -31,14 +31,14 @@ fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
 #[test]
 #[should_panic(expected = "known issue X3")]
 fn slots_are_decided_directly_from_the_first_round_while_liars_cut_off_f_servers() {
-    // About half of all seeds have such a decision, so the test runs until the first of them.
-    for seed in [3, 87].into_iter().chain(114_000_000..114_000_016) {
+    let decision_counts = [3, 87].map(|seed| {
         let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some";
         let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
         let decision_count = report.counters["indirect_decision_count"];
         assert!(decision_count <= 2 * 41, "regression of X3: {report:?}");
-        assert!(decision_count == 0, "known issue X3: {report:?}");
-    }
+        decision_count
+    });
+    assert!(decision_counts == [0; 2], "known issue X3: {decision_counts:?} indirect decisions");
 }
 
 #[test]
