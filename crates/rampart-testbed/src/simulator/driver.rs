@@ -472,7 +472,9 @@ impl Simulation {
             let busy_until = now + sync_time + self.draw_operation_duration(server);
             self.get_process(server).ledger.schedule.busy_until = busy_until;
             poll_at = poll_at.max(busy_until);
-            if self.random.random_bool(0.2) {
+            // An enacted order wakes a server's maintenance thread.
+            let has_removals = self.get_process(server).log_reader.count_unremoved_targets() > 0;
+            if self.random.random_bool(0.2) || has_removals {
                 self.schedule_operation(server, Task::Maintain);
             }
         }

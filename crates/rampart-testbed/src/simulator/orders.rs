@@ -181,10 +181,12 @@ impl Simulation {
             let mut canonical_entries = entries[(first.0 - 1) as usize..last.0 as usize].to_vec();
             policy.drop_bodies(&mut canonical_entries);
             canonical_entries.iter().for_each(|entry| entry.encode_into(&mut expected));
-            if !log.read_encoded_entries(first..=last, usize::MAX).is_ok_and(|it| it.0 == expected)
-            {
+            let stored = log.read_encoded_entries(first..=last, usize::MAX).map(|it| it.0);
+            if !stored.as_ref().is_ok_and(|it| *it == expected) {
+                let (length, expected_length) = (stored.map(|it| it.len()), expected.len());
                 return Some(format!(
-                    "server {server} stores exactly the bodies that no enacted order names"
+                    "server {server} stores exactly the bodies that no enacted order names: \
+                     {length:?} bytes; expected {expected_length}"
                 ));
             }
             if let Some(name) = self.find_body_copies(server, &erased_entries) {

@@ -51,10 +51,6 @@ fn seeds_with_orders_keep_every_promise() {
             _ => scenario.with_small_segments(),
         };
         let scenario = if seed % 4 == 3 { scenario.with_switches() } else { scenario };
-        // A liar's endless load fills segments faster than they are sealed again, which takes minutes.
-        if scenario.liars.values().any(|it| it.contains(&Behaviour::ExceedLimits)) {
-            return;
-        }
         if let Err(violation) = run_scenario(scenario.with_orders()) {
             panic!("seed {seed}: {violation}");
         }
@@ -247,4 +243,33 @@ fn a_member_whose_encoding_lags_states_holding_only_for_the_newest_generation() 
     wait_for_configuration(&mut simulation, 1, true)?;
     simulation.converge()?;
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue erase-04")]
+fn an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event() {
+    let find_copy = |behaviours: &[Behaviour]| -> TestResult<Option<String>> {
+        let mut scenario = create_liar_scenario(4, behaviours).with_erasure_policy(0, 10);
+        scenario.load.events_per_second = 0.0;
+        let mut simulation = start_simulation(scenario)?;
+        save_event(&mut simulation, 0)?;
+        let id = simulation.submit_sized_event(ServerIndex(0), Some(100)).unwrap().get_id();
+        simulation
+            .run_until("the event is saved", |it| it.get_checker().find_position(&id).is_some())?;
+        let entry = simulation
+            .get_checker()
+            .get_entries()
+            .iter()
+            .find(|it| it.get_id() == id)
+            .unwrap()
+            .clone();
+        simulation.submit_order(ServerIndex(0), &[ErasureTarget::from_entry(&entry).unwrap()], 2);
+        wait_for_enactment(&mut simulation)?;
+        run_rounds(&mut simulation, 100)?;
+        Ok(simulation.find_body_copy(ServerIndex(0), &entry))
+    };
+    assert_eq!(find_copy(&[]).unwrap(), None, "control");
+    let name = find_copy(&[Behaviour::Replay]).unwrap();
+    assert!(name.iter().all(|it| it.starts_with("wal-")), "regression of erase-04: {name:?}");
+    assert!(name.is_none(), "known issue erase-04: {name:?} has the body");
 }

@@ -156,3 +156,24 @@ fn a_dormant_federation_encodes_nothing_until_its_first_control_event() -> TestR
     assert_eq!(count_files(&simulation, 0, "shard-"), 1);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue seed-08")]
+fn seals_keep_up_with_segments_that_fill_faster_than_a_commit() {
+    let count_segments = |segment_bytes| {
+        let mut scenario = create_scenario(4).with_segments(segment_bytes, 8);
+        scenario.load.events_per_second = 150.0;
+        let mut simulation = Simulation::new(scenario).unwrap();
+        simulation.run_for(std::time::Duration::from_secs(10)).unwrap();
+        let sealed_count = simulation.get_sealed_count();
+        (sealed_count, simulation.list_segments().len() as u64 - sealed_count)
+    };
+    let (_, unsealed_count) = count_segments(32 << 10);
+    assert!(unsealed_count <= 2, "control: {unsealed_count} segments are unsealed");
+    let (sealed_count, unsealed_count) = count_segments(4 << 10);
+    assert!(sealed_count >= 15, "regression of seed-08: {sealed_count} segments are sealed");
+    assert!(
+        unsealed_count <= 2,
+        "known issue seed-08: {unsealed_count} segments are unsealed, and {sealed_count} sealed"
+    );
+}
