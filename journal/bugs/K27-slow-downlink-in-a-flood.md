@@ -16,3 +16,6 @@ Open. Found by the project's own simulation test, which a model ran. `920c0be` p
 | No batch is requested, and no timeout starts a download | 6.5 to 8.0 s |
 
 With [the bounds on floods](../flood-bounds.md), six seeds have a p99 of 6.4 to 7.6 s, against 5.5 to 8.1 s before.
+
+**Recovery.** The downlink is slow for 6 s. With the seeds 0 to 7, the last refusal comes after 11.5 to 16.7 s, and the test's limit is 14 s. Its seed 1 has 13.7 s, against 10.4 s in `9514d56`; the cause of that rise was not traced.
+`refusals_end_within_8_seconds_of_a_slow_downlink_in_a_flood_with_any_seed` has the same limit and the seeds 5 to 7, and is expected to fail.

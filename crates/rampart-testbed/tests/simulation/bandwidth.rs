@@ -73,6 +73,19 @@ fn a_downlink_below_the_flooded_load_causes_a_bounded_delay_and_no_lasting_backl
 }
 
 #[test]
+#[should_panic(expected = "known issue K27")]
+fn refusals_end_within_8_seconds_of_a_slow_downlink_in_a_flood_with_any_seed() {
+    let refusal_times = (5..8).map(|seed| {
+        let report = run_model(&format!(
+            "{SLOW_DOWNLINK_ARGUMENTS} --slow-downlink-percent 50 --seconds 40 --seed {seed}"
+        ));
+        assert!(report.quantiles[0] < Duration::from_secs(3), "regression of K27: {report:?}");
+        report.last_refusal_time
+    });
+    assert_known_delay("K27", refusal_times.max().unwrap(), Duration::from_secs(14), 24);
+}
+
+#[test]
 fn commits_take_under_5_seconds_while_liars_forward_fresh_events() {
     let report = run_model("--rate 900 --behaviour drop-forwards --liar-load-factor 5");
     assert_refused_percent(&report, 2);
