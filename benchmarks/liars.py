@@ -95,7 +95,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=31, help="the size of the cluster")
     parser.add_argument("--seconds", type=int, default=20, help="the duration of the load")
     parser.add_argument("--load-factor", type=float, default=1, help="the load as a multiple of the peak")
-    parser.add_argument("--light-round-interval-ms", type=int, default=330, help="the pacing under light load")
+    parser.add_argument("--light-round-interval-ms", type=int, default=300, help="the pacing under light load")
     parser.add_argument("--congestion-control", default="bbr", help="the default of the hosts")
     parser.add_argument("--mtu", type=int, default=1500, help="the largest packet in bytes")
     parser.add_argument("--onset-round", type=int, default=ONSET_ROUND, help="the round in which the liars start")

@@ -18,7 +18,7 @@ def build_pacing_options(server_count: int) -> list[str]:
     round_ms, scaled_count = max(server_count // 2, 5), min(server_count, 400)
     config = {
         "round_interval_ms": round_ms,
-        "light_round_interval_ms": round(110 + 0.55 * scaled_count),
+        "light_round_interval_ms": min(round(110 + 0.55 * scaled_count), 300),
         "idle_round_interval_ms": 200 + 4 * scaled_count,
         "max_round_interval_ms": 2 * round_ms,
         "freshness_bound_ms": 5000,

@@ -459,8 +459,8 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
     ),
     (
         "light_round_interval_ms",
-        "330",
-        "The same under light load. Default: round_interval_ms if that is set, else 110 to 330 ms.",
+        "300",
+        "The same under light load. Default: round_interval_ms if that is set, else 110 to 300 ms.",
     ),
     ("idle_round_interval_ms", "1800", "The same without load. Default: 200 to 1,800 ms."),
     (

@@ -63,13 +63,13 @@ impl ConsensusConfig {
     pub fn for_committee(committee: Committee) -> Self {
         let round_interval =
             Duration::from_micros(500 * committee.get_size() as u64).max(Duration::from_millis(5));
-        // From 400 servers on they are 330 ms and 1.8 s. The first keeps the p99 within 2.5 s, and
+        // From 400 servers on they are 300 ms and 1.8 s. The first keeps the p99 within 2.5 s, and
         // two of the second fit the freshness bound. Four servers take under a tenth of a core each.
         // See `journal/round-intervals.md`.
         let scaled_size = committee.get_size().min(400) as u64;
         Self {
             round_interval,
-            light_round_interval: Duration::from_micros(110_000 + 550 * scaled_size)
+            light_round_interval: Duration::from_micros((110_000 + 550 * scaled_size).min(300_000))
                 .max(round_interval),
             idle_round_interval: Duration::from_millis(200 + 4 * scaled_size),
             max_round_interval: round_interval * Self::DEFAULT_MAX_ROUND_INTERVAL_FACTOR,

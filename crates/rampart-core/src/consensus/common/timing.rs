@@ -331,10 +331,10 @@ mod tests {
             let stalls_at = (0..).find(|it| timing.is_stalled(to_time(*it))).unwrap();
             (timing.get_pacing_interval().as_millis(), timing.get_base_interval(), stalls_at)
         };
-        assert_eq!(select_load(Load::Idle, 0), (1800, to_time(200), 1470 + 1650));
-        assert_eq!(select_load(Load::Light, 1000), (330, to_time(200), 1000 + 1650));
+        assert_eq!(select_load(Load::Idle, 0), (1800, to_time(200), 1500 + 1500));
+        assert_eq!(select_load(Load::Light, 1000), (300, to_time(200), 1000 + 1500));
         // A later change of the load postpones the stall by no more than the idle interval.
         select_load(Load::Idle, 2000);
-        assert_eq!(select_load(Load::Light, 3000).2, 1470 + 1650);
+        assert_eq!(select_load(Load::Light, 3000).2, 1500 + 1500);
     }
 }
