@@ -1,9 +1,9 @@
 //! The download of a follower (Y3).
 
 use crate::federation::{TestFederation, get_stored_index};
-use rampart_core::protocol::{LedgerMessage, LedgerRequest, LogChunk};
+use rampart_core::protocol::{DataRequest, LedgerMessage, LedgerRequest, LogChunk};
 use rampart_types::Position;
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 const FOLLOWER: usize = 3;
 const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
@@ -94,4 +94,23 @@ fn a_range_that_is_300_ms_late_is_requested_from_another_source() {
     };
     let delay = measure_download(true) - measure_download(false);
     assert!((300..500).contains(&delay.as_millis()), "{delay:?}");
+}
+
+#[test]
+fn a_follower_with_a_backlog_requests_no_range_twice_while_replies_take_600_ms() {
+    let mut federation = create_history();
+    let requested_positions = Rc::new(RefCell::new(Vec::new()));
+    let positions = requested_positions.clone();
+    federation.network.link_model = Box::new(move |_, _, message| match message {
+        LedgerMessage::Request(DataRequest::Entries(range)) => {
+            positions.borrow_mut().push(range.first);
+            LINK_DELAY
+        }
+        LedgerMessage::Entries { .. } => Some(Duration::from_millis(600)),
+        _ => LINK_DELAY,
+    });
+    federation.set_target(FOLLOWER);
+    federation.wait_for_catch_up(FOLLOWER);
+    let positions = requested_positions.borrow();
+    assert_eq!(positions.len(), BTreeSet::from_iter(&*positions).len(), "{positions:?}");
 }

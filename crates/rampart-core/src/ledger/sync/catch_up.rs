@@ -315,9 +315,11 @@ impl CatchUp {
                 ))
             }
         };
-        sources.hedges_early = self.is_follower;
         download.extend_to(end);
         download.request_chunks(sources, effects.now);
+        // During a backlog the replies queue on the downlink, and duplicates would prolong it.
+        sources.hedges_early = self.is_follower && !download.has_backlog();
+        sources.is_follower = self.is_follower;
         // Chunks bring only the first state of each log size, and the target may be a later one.
         if let Some(target) = &self.target
             && download.get_verified_size() >= target.checkpoint.log_size

@@ -22,6 +22,8 @@ const MAX_DECODING_COUNT: usize = 64;
 const MAX_UNPROVEN_COUNT: usize = 24;
 /// The limit on the chunks that ask peers for withheld bodies at once.
 const MAX_INCOMPLETE_COUNT: usize = 4;
+/// The unreached targets of a download without a backlog. A follower gets this many in a second.
+const MAX_TIMELY_TARGET_COUNT: usize = 4;
 
 enum Stage {
     Requested,
@@ -132,6 +134,11 @@ impl Download {
     /// Returns the last position that is requested or verified.
     pub fn get_requested_size(&self) -> Position {
         self.slots.last_key_value().map_or(self.get_verified_size(), |(_, slot)| slot.last)
+    }
+
+    /// Returns whether the window or the link limits the download, and not the arrival of targets.
+    pub fn has_backlog(&self) -> bool {
+        !self.gaps.is_empty() || self.target_sizes.len() > MAX_TIMELY_TARGET_COUNT
     }
 
     /// Continues up to `end`, which must be a certified log size.
@@ -248,8 +255,8 @@ impl Download {
                 || self.target_sizes.range(first..=*last).next().is_some()
                 || first <= self.suspect_end
                 || chunk_count == MAX_UNPROVEN_COUNT
- // Requests are for single entries until a chunk is verified.
- || self.mean_entry_bytes.is_none()
+                // Requests are for single entries until a chunk is verified.
+                || self.mean_entry_bytes.is_none()
                 || !self.slots.contains_key(&(*last + 1))
             {
                 return Some(first);

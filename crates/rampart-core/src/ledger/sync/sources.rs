@@ -75,6 +75,8 @@ pub(in crate::ledger) struct Sources {
     newly_excluded_peers: ServerSet,
     /// Whether the download uses [`FOLLOWER_HEDGE_DELAY`]. The first source's late reply still counts.
     pub(super) hedges_early: bool,
+    /// Whether the download never ends, so that its requests rotate over many sources.
+    pub(super) is_follower: bool,
     /// Selects the peers that are asked for withheld bodies.
     pub random: rand_chacha::ChaCha8Rng,
 }
@@ -101,6 +103,7 @@ impl Sources {
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
             hedges_early: false,
+            is_follower: false,
             random: rand::SeedableRng::seed_from_u64(seed ^ 2),
         }
     }
@@ -260,7 +263,7 @@ impl Sources {
             let tracker = &mut self.trackers[class as usize];
             // Beside flooders, this many sources together supply a follower at the peak load (S1).
             tracker.set_rotation_count(
-                usize::from(self.hedges_early) * self.committee.get_max_faulty() * 2 / 3,
+                usize::from(self.is_follower) * self.committee.get_max_faulty() * 2 / 3,
             );
             tracker.retain(|request| needed.contains(&request));
             // A request that found no free source takes the next one, because it may block the window.
