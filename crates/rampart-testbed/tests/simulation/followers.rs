@@ -89,6 +89,27 @@ fn a_follower_returns_at_most_five_times_in_20_minutes() -> TestResult {
 }
 
 #[test]
+fn a_returning_follower_serves_each_commit_within_a_second_while_it_fetches_the_dag() -> TestResult
+{
+    let mut scenario = create_scenario(7);
+    scenario.consensus_config.set_round_interval(Duration::from_millis(200));
+    scenario.consensus_config.max_round_interval = Duration::from_millis(200);
+    scenario.load.events_per_second = 500.0;
+    let mut simulation = start_with_followers(scenario, 1)?;
+    simulation.set_cpu_shortage(build_set([0]), false);
+    let effect = LinkEffect::Delay(Duration::from_secs(2));
+    let rule = LinkRule::new(build_set(1..7), build_set([0]), effect);
+    simulation.add_rule(rule.with_selector(|it| MessageClass::Vertices.contains(it)));
+    simulation.run_until("the follower returns", |it| find_followers(it).is_empty())?;
+    for second in 0..25 {
+        let saved_size = get_view(&simulation, 1).get_served_size();
+        simulation.run_for(Duration::from_secs(1))?;
+        assert!(get_view(&simulation, 0).get_served_size() >= saved_size, "in second {second}");
+    }
+    Ok(())
+}
+
+#[test]
 fn commits_resume_when_f_servers_stop_voting_beside_followers() -> TestResult {
     for (server_count, follower_count) in SIZES {
         let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;

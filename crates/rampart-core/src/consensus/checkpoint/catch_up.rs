@@ -17,8 +17,10 @@ use rampart_types::{CommitIndex, Parameters, Round};
 pub struct CatchUpController {
     target_index: CommitIndex,
     is_following: bool,
-    /// Whether following lasts however small the lag is, and no vertices arrive (Y2).
+    /// Whether no vertices arrive (Y2).
     is_follower: bool,
+    /// Whether following lasts however small the lag is (Y3, Y5).
+    must_follow: bool,
     /// The estimated last commit whose batches peers have omitted during the last pause.
     paused_index: CommitIndex,
     /// Whether the highest certificate is more than `gc_depth / 2` commits ahead of execution.
@@ -39,9 +41,10 @@ impl CatchUpController {
         self.target_index
     }
 
-    /// Records whether this server is a follower.
-    pub fn set_follower(&mut self, is_follower: bool) {
+    /// Records the state of follower mode, and returns whether `must_follow` has changed.
+    pub fn set_follower_state(&mut self, is_follower: bool, must_follow: bool) -> bool {
         self.is_follower = is_follower;
+        std::mem::replace(&mut self.must_follow, must_follow) != must_follow
     }
 
     /// Returns whether the download replaces live batches. The server then proposes nothing.
@@ -92,7 +95,7 @@ impl CatchUpController {
         }
         self.is_gap_covered =
             (view.dag.get_floor() + 1..=highest.checkpoint.gc_round).contains(&self.return_round);
-        self.is_following = self.is_follower
+        self.is_following = self.must_follow
             || highest.checkpoint.gc_round > view.get_base_round()
             || match self.is_following {
                 // The rest of the download shares the link with the batches, so it must be short.

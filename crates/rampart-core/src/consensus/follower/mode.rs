@@ -25,6 +25,8 @@ const FOLLOWER_DURATIONS: [Duration; 2] = [Duration::from_secs(30), Duration::fr
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(600);
 /// The share of the time that a follower's ledger thread may be busy at its return.
 const RETURN_BUSY_SHARE: f64 = 1.0 / 3.0;
+/// The limit on the download during a voluntary return. No recall reaches a server in that time.
+const MAX_RETURN_DURATION: Duration = Duration::from_secs(30);
 /// The time between two renewals of the lease.
 const LEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two requests for a certificate. Each one costs a signature check, an fsync and
@@ -41,6 +43,8 @@ pub struct FollowerMode {
     /// The earliest voluntary return, while this server is a follower.
     return_at: Option<Timestamp>,
     follower_duration: Duration,
+    /// The latest end of the download during a voluntary return.
+    returning_until: Timestamp,
     backoff_reset_at: Timestamp,
     voting_until: Timestamp,
     needed_until: Timestamp,
@@ -65,6 +69,12 @@ impl FollowerMode {
     /// Returns whether this server is a follower.
     pub fn is_active(&self) -> bool {
         self.return_at.is_some()
+    }
+
+    /// Returns whether this server downloads every commit: as a follower, or while it fetches the DAG
+    /// for a voluntary return.
+    pub fn is_downloading(&self, now: Timestamp) -> bool {
+        self.is_active() || now < self.returning_until
     }
 
     /// Returns whether this server is a follower, or has lately been one.
@@ -130,7 +140,10 @@ impl FollowerMode {
         if progress.is_needed {
             self.needed_until = now + NEEDED_DURATION;
         }
-        if let Some(window) = self.meter.add_sample(now, progress) {
+        // The fetch of the DAG keeps a returning server busy, so only a lasting lag shows a shortage.
+        let is_returning = !self.is_active() && self.is_downloading(now);
+        let is_following = progress.is_following && !is_returning;
+        if let Some(window) = self.meter.add_sample(now, Progress { is_following, ..progress }) {
             self.last_window = window;
             self.timely_window_count = if self.is_active() {
                 self.timely_window_count + u64::from(window.is_keeping_up)
@@ -144,8 +157,10 @@ impl FollowerMode {
             if !window.has_shortage {
                 self.shortage_duration = Duration::ZERO;
             } else if window.has_new_certificate {
-                self.shortage_duration +=
-                    if window.is_falling_behind { ENTRY_DELAY } else { window.duration };
+                self.shortage_duration += match window.is_falling_behind && !is_returning {
+                    true => ENTRY_DELAY,
+                    false => window.duration,
+                };
             }
         }
         let has_timed_out = self.is_active()
@@ -160,6 +175,7 @@ impl FollowerMode {
                 tracing::info!(is_needed = must_vote, "this server votes again");
                 (self.return_at, self.shortage_duration) = (None, Duration::ZERO);
                 self.backoff_reset_at = now + BACKOFF_RESET_DELAY;
+                self.returning_until = now + MAX_RETURN_DURATION;
             }
             None if !must_vote
                 && now >= self.needed_until
@@ -173,6 +189,9 @@ impl FollowerMode {
                 self.return_at = Some(now + self.follower_duration);
             }
             _ => {}
+        }
+        if must_vote || progress.has_current_dag {
+            self.returning_until = Timestamp::ZERO;
         }
     }
 

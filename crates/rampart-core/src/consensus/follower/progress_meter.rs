@@ -33,6 +33,8 @@ pub struct Progress {
     pub is_following: bool,
     /// Whether a recent batch lacks a quorum of acknowledgements without this server's.
     pub is_needed: bool,
+    /// Whether the DAG has a quorum in the round of the last stored commit.
+    pub has_current_dag: bool,
 }
 
 impl Progress {

@@ -88,6 +88,30 @@ fn a_recall_needs_f_plus_1_peers_and_outlasts_its_withdrawal_by_60_seconds() {
 }
 
 #[test]
+fn the_download_of_a_return_ends_with_a_current_dag_a_recall_or_after_30_seconds() {
+    let count_seconds = |change_state: fn(&mut Server)| {
+        let mut server = Server::create_follower();
+        while server.run_seconds(1, 5, 0) {}
+        change_state(&mut server);
+        (1..).find(|_| !server.run_seconds(1, 5, 0) && !server.mode.is_downloading(server.now))
+    };
+    assert_eq!(count_seconds(|_| {}), Some(30));
+    assert_eq!(count_seconds(|it| it.progress.has_current_dag = true), Some(1));
+    let recall =
+        |it: &mut Server| (1..4).for_each(|peer| it.mode.set_recall(ServerIndex(peer), true));
+    assert_eq!(count_seconds(recall), Some(1));
+}
+
+#[test]
+fn a_busy_returning_server_becomes_a_follower_again_only_if_its_log_lags() {
+    let mut server = Server::create_follower();
+    while server.run_seconds(1, 5, 0) {}
+    server.progress.is_following = true;
+    assert!(!server.run_seconds(10, 5, 1000));
+    assert!(server.run_seconds(3, 2, 1000));
+}
+
+#[test]
 fn a_follower_votes_after_4_seconds_without_a_certificate() {
     let mut server = Server::create_follower();
     assert_eq!([(); 4].map(|()| server.advance_second()), [true, true, true, false]);

@@ -46,15 +46,15 @@ impl Consensus {
             round_duration: self.view.timing.get_round_duration(),
             is_following: self.catch_up.is_following(),
             is_needed: self.follower_mode.is_busy() && is_acknowledgement_needed(&self.view),
+            has_current_dag: self.view.dag.get_quorum_round() >= self.stored.resume_state.round,
         };
         let (mode, timeout) =
             (&mut self.follower_mode, self.view.timing.get_paced_commit_timeout());
         let was_active = mode.is_active();
         mode.update_mode(self.view.now, progress, timeout, self.recovery.may_sign());
-        self.catch_up.set_follower(mode.is_active());
-        if mode.is_active() != was_active {
-            self.effects
-                .push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(mode.is_active())));
+        let is_downloading = mode.is_downloading(self.view.now);
+        if self.catch_up.set_follower_state(mode.is_active(), is_downloading) {
+            self.effects.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(is_downloading)));
         }
         if mode.is_active() && !was_active {
             self.effects.counters.follower_entry_count += 1;
