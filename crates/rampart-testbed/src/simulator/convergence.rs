@@ -217,6 +217,11 @@ impl Simulation {
 
     pub(super) fn build_stall(&self, condition: String) -> Violation {
         let mut states = String::new();
+        if self.scenario.has_small_segments() {
+            let (sealed_count, segment_count) =
+                (self.get_sealed_count(), self.list_segments().len());
+            _ = write!(states, "\n  {sealed_count} of {segment_count} segments are sealed");
+        }
         for server in self.scenario.committee.iter().take(40) {
             let role = self.scenario.liars.get(&server).map(|lies| format!(" {lies:?}"));
             let state = self.get_view(server).map_or("down".to_owned(), |view| {
