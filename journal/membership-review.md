@@ -1,7 +1,7 @@
 # Review of changes of configuration, the resume and vote policies
 
 A model that had written none of it tried to break [the argument](../docs/membership.md#m8-switch) against the code: the control state, key generation, the switch, the chain in servers
-and both clients, the resume's state machine and the vote policies. It found no fork and no void receipt with at most `f` faulty members.
+and both clients, the resume's state machine, the vote policies and rolling upgrades. It found no fork and no void receipt with at most `f` faulty members.
 
 ## Findings
 
@@ -10,6 +10,8 @@ and both clients, the resume's state machine and the vote policies. It found no 
 | The chain bounded retired keys by position only. With `q` of them, one server could sign an old position in a later *epoch*. A client that knew the whole chain then rejected every true certificate as outdated, for good | Two new vectors verified. By reading, a feed could also end with a false rollback, and one export could block a resume or suppress its refusals | The chain also bounds their `commit_index`. Both clients forget a checkpoint that a later transition invalidates |
 | `resume plan` and `sign` failed with "this server stores no entry before position P" if any certificate lay in pruned history. A lagging server's export suffices, and so does a server's own stored evidence. No option overrode it | Two of four simulated seeds had no plan. In the others the root was still readable | A pruned root is not compared, as on a running server |
 | Once a member has been absent for 30 days, or 90% announce a version, each liar can replace its proposal before the votes arrive. Every honest server voted on each replacement, past admission: `f * q`, or 35,000 events a second at 400 members (calculated) | A unit test has six votes for six liars after one sample | One vote after each sample, the oldest proposal first: at most `n` events a second |
+| A server went back to the earlier program after its `ready`, before the activation, as the guide allows. The record still counted, so the version was activated with two of four servers | Two real builds under load: commits stopped until that server had upgraded again. No event was lost | Its announcement of the lower version withdraws the record. One that stops or goes back within the last commits before the activation still counts toward `f` |
+| `member list` showed the active version for a founder that had never announced one, and so for exactly the servers that halt with `upgrade_required` | The same run | Such a founder has the version of the genesis |
 
 The first finding also made a clause of `is_current_checkpoint` unnecessary. It accepted a handover under an epoch's first index, which no resume has signed since [it certifies the final commit itself](resume-machine.md).
 

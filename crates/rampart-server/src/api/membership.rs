@@ -94,7 +94,7 @@ fn describe_members(
             member: member.clone(),
             address: announcement.and_then(|it| it.address.clone()),
             highest_version: announcement
-                .map_or(configuration.protocol_version, |it| it.highest_version),
+                .map_or(rampart_types::GENESIS_PROTOCOL_VERSION, |it| it.highest_version),
             is_connected: connected.contains(index),
             absent_ms,
             absent_days: state.convert_to_days(absent_ms),

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::is_strong_key;
 use rampart_types::{
     AccountKey, Action, Announcement, Configuration, ControlDigests, ControlSummary, Digest, Entry,
-    EntryContent, ErasurePolicy, Event, EventId, EventKind, Genesis, IdentityKey, MemberId, Record,
-    RequestAction, Seal, ServerSet, Verdict, encode,
+    EntryContent, ErasurePolicy, Event, EventId, EventKind, GENESIS_PROTOCOL_VERSION, Genesis,
+    IdentityKey, MemberId, Record, RequestAction, Seal, ServerSet, Verdict, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -316,6 +316,7 @@ impl ControlState {
                 .map(|it| it.address.clone())
                 .filter(|it| rampart_types::is_valid_address(it));
         }
+        self.withdraw_ready_record(&key, announcement.highest_version);
         self.announcements.insert(key, announcement);
         if fixed_id.is_none() {
             self.advance_queue(now);
@@ -323,8 +324,8 @@ impl ControlState {
     }
 
     /// Returns the record with which the server of `key` states `announcement`, unless it would
-    /// tell nothing new. A member is taken to implement exactly the active version until it
-    /// announces another.
+    /// tell nothing new. A founder is taken to implement exactly the version of the genesis until
+    /// it announces another.
     pub fn find_missing_announcement(
         &self,
         key: &IdentityKey,
@@ -333,7 +334,7 @@ impl ControlState {
         let (address, version) = match self.announcements.get(key) {
             Some(known) => (known.address.as_ref(), Some(known.highest_version)),
             None if self.members.find_by_key(key).is_some() => {
-                (None, Some(self.get_configuration().protocol_version))
+                (None, Some(GENESIS_PROTOCOL_VERSION))
             }
             None if self.candidate_keys.contains(key) => (None, None),
             None => return None,

@@ -121,6 +121,19 @@ impl ControlState {
         is_missing.then_some(Record::Ready { change_id: pending.id })
     }
 
+    /// Withdraws the `ready` record of the server with `key`, if it has returned to a release whose
+    /// `highest_version` is below the one to which the pending change raises the protocol version.
+    pub(super) fn withdraw_ready_record(&mut self, key: &IdentityKey, highest_version: u32) {
+        let Some(pending) = &mut self.pending_change else { return };
+        let members = pending.key_generation.as_ref().map_or(&self.members, |it| &it.members);
+        let active_version = self.members.configuration.protocol_version;
+        if let Some((index, _)) = members.find_by_key(key)
+            && highest_version.max(active_version) < pending.change.protocol_version
+        {
+            pending.ready_members.remove(index);
+        }
+    }
+
     /// Counts a `ready` record, and returns whether it completes a quorum. No record counts for a
     /// change that lacks its coin key.
     pub(super) fn count_ready_record(&mut self, key: &IdentityKey, change_id: Digest) -> bool {

@@ -51,3 +51,27 @@ fn only_other_members_can_activate_an_unsupported_version() {
     assert_eq!(log.send_ready_records(&[1, 2, 3], log.get_change_id()), 1);
     assert!(!log.state.is_version_supported());
 }
+
+#[test]
+fn a_member_that_returns_to_an_earlier_release_withdraws_its_ready_record() {
+    let mut log = TestLog::new(4);
+    let next_version = GENESIS_PROTOCOL_VERSION + 1;
+    let announce_version = |log: &mut TestLog, founder: usize, highest_version| {
+        let member_id = log.founders[founder];
+        let announcement = Announcement { member_id, address: None, highest_version };
+        log.append_body(member_id.0, &encode(&Record::Announce(announcement)));
+    };
+    log.pass_proposal(0, [Action::SetProtocolVersion(next_version)]);
+    let change_id = log.get_change_id();
+    assert_eq!(log.send_ready_records(&[0, 1], change_id), 0);
+    announce_version(&mut log, 0, next_version);
+    announce_version(&mut log, 1, GENESIS_PROTOCOL_VERSION);
+    assert_eq!(log.send_ready_records(&[2], change_id), 0);
+    assert_eq!(log.send_ready_records(&[1], change_id), 1);
+
+    // A founder that upgrades only now has to announce it.
+    let member_id = log.founders[3];
+    let announcement = Announcement { member_id, address: None, highest_version: next_version };
+    let record = log.state.find_missing_announcement(&IdentityKey(member_id.0), &announcement);
+    assert_eq!(record, Some(Record::Announce(announcement)));
+}
