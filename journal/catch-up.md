@@ -206,6 +206,18 @@ would not join the DAG until commits pause; no run has shown that.
 
 With 100 servers (50 Mbit/s, 7,500 events/s, one seed), the last of 25 was `current` after 32.5 s just before `8909142`. At `0048ade`, where replies have a third of each uplink, it took 47.8 s.
 
+## With snapshots
+
+A server that misses a long history now [installs a snapshot](sealing.md), so `benchmarks/catch_up.py` no longer times a download of all entries. With 16 to 19 million entries on a tmpfs, in alternating runs on a quiet Zen 3 VM:
+
+| Seconds | Release 0.3.0 | `b7d16239` |
+|---|---|---|
+| Until `current` | 14.7, 13.8, 15.7 | 2.5, 2.6, 1.4 |
+| Until 120 proofs are verified | 23.3, 21.1, 22.9 | 14.2, 17.8, 16.2 |
+
+The older entries follow in the background, at `history_bytes_per_second`. A gap of 2 million entries is still downloaded, in 2.2 to 2.3 s from the start of the process.
+The ledger's thread limits that, at 0.75 µs an entry with the replay set. The release was not run at that size.
+
 ## Thirty million entries after the redesign
 
 At 2 million entries the redesign seemed 5% slower than `920c0be`. At the real size it was 18% slower, and had 180 to 280 timeouts in place of 4.

@@ -62,6 +62,48 @@ The second row is a development build. It had halted on that log of an earlier u
 | A shared Miller loop, or precomputed lines | By count at most 14% of a pairing check, or 0.001 core |
 | A cache of decompressed account keys | By count a fifth of a signature, for about 100 MB |
 
+## A second pass over an event's path
+
+Cores of one of 400 wide-area Zen 3 servers at peak, from the profiles of six hosts (`f63be6a0`). The limits are calculated from the unit costs on an idle core.
+
+| Stage | Cores | Limit | Largest parts |
+|---|---|---|---|
+| Verification and decoding | 0.27 | 0.11 | Curve arithmetic 0.20, SHA-512 0.015, copies 0.009 |
+| Sealing | 0.11 | 0.04 | SHA-256 of eight times the payload 0.041, the erasure code 0.020 |
+| Execution, Merkle tree, append and ID index | 0.06 | 0.015 | The kernel 0.020, half of it for new pages; SHA-256 0.008; no other function over 0.003 |
+| Write-ahead log | 0.014 | 0.003 | The kernel 0.007 |
+| Filter columns and index runs | 0.010 | 0.003 | None over 0.002 |
+
+An event also causes 0.12 page faults, mostly in large buffers that the allocator has purged. A longer purge delay had [gained nothing](#not-adopted).
+A JSON submission's profile was flat again: no function of the API thread had over 1.5% of the server's samples in user space.
+
+The first three changes below ran together against their parent on a quiet Zen 3 VM, three times alternately, with the [new limbs](signature-verification.md#floating-point-limbs-for-avx2). Each affects another thread or phase.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| A restart loads the replay keys of the newest snapshot, and prefetches their slots. Seconds until `current`, with 4.7 million entries and an empty page cache | 4.64, 2.61, 2.79 | 1.33, 1.58, 1.92 | Yes |
+| An `Event` holds its kind and body length, so that passes over a block skip its bytes. The ledger's µs for a bulk event | 1.08, 1.14, 1.06 | 1.17, 1.12, 1.16 | No |
+| The same, in CPU seconds for a download of 2 million entries | 1.49, 1.55, 1.50 | 1.73, 1.47, 1.57 | |
+| Admission polls its channel once in a pooling interval, not every 2 ms. The main thread's cores at 7,500 requests/s | 0.055, 0.053, 0.052 | 0.050, 0.043, 0.053 | No: within the noise, and refusals wait longer |
+
+**A wrong guess.** A profile on a busy Zen 5 machine had put a fifth of the ledger's download time in passes that read only those two fields. The likely reason for no gain is that
+the cache miss moved to the next pass, while each entry grew.
+
+### What 100 servers on one disk write
+
+Release 0.3.0 wrote 29 kB for a saved event, and `f63be6a0` 53 to 58 kB, with fewer flushes: 22,000 to 32,000 in a run against 43,000 to 47,000. For each event of about 200 B, one server of ten wrote:
+
+| File | Bytes |
+|---|---|
+| Write-ahead log | 209 |
+| Segment and offsets | 250 |
+| ID index and filter columns | 26 |
+| Snapshot chunks | 23 |
+| Shard | 74, which is under 10 among 100 servers |
+
+So the difference is the [second copy](payload-written-once.md#removal), and nothing is synced needlessly. Everything else that is new comes to about a sixth of the bytes.
+That disk slows down after 13 GB, a round's group commits then take 300 to 500 ms, and the p99 follows. Delaying the segment's fsync would hide this in a short run, but would weaken durability.
+
 ## What remains
 
 T7 needs fewer rounds or fewer verifiers, and both cost latency. A JSON submission is as flat: the wake-up of nginx took an eighth of the API thread's time, and no other function over 5%.

@@ -96,6 +96,39 @@ from the load), and the generic code 9.6 to 10.2, 3.09 to 3.18 and 2.09 to 2.15.
 Among 8 on Zen 5 it gave at best 31.8 µs against 31.7 with AVX2, and 11.9 to 14.2 against 9.6 to 10.2 with IFMA. The commit "Run the last doublings of a batch on
 64-bit integers" has it, and a later one removes it. One doubling spread over four lanes was not tried.
 
+## Floating-point limbs for AVX2
+
+On 400 wide-area Zen 3 servers at peak (`f63be6a0`), curve arithmetic took 0.20 of a server's 0.68 core, and no other function of an event's path over 0.015.
+The backend above was within 1.5 times its roofline, so only fewer operations could help.
+
+A value now has six signed `f64` limbs of 42.5 bits. One FMA adds a limb product to a large offset, which rounds it, and a second FMA gives the exact error. That is four operations for each of 36 products.
+By count a multiplication takes 175 vector operations instead of 247, and a squaring about 120 instead of 165. Sums, blends and broadcasts have six vectors instead of ten.
+
+A quiet Zen 3 VM, in µs a signature, with the range of three alternating runs. The last column is the CPU time of 32 concurrent copies of the whole benchmark.
+
+| Variant | Among 16 | 128 | 1,024 | All cores, s |
+|---|---|---|---|---|
+| Ten integer limbs (`f63be6a0`) | 19.7 | 10.3 | 7.89 to 7.94 | 167 to 186 |
+| Six `f64` limbs, each term in `asm!` | 16.2 to 16.4 | 8.8 | 6.78 to 6.81 | 154 to 157 |
+| Also the previous column's offset in `low`. **Chosen** | 16.1 to 16.2 | 8.7 | 6.69 to 6.71 | 145 to 156 |
+| The chosen one, with some additions as FMAs to balance the pipes | 17.0 | 9.1 to 9.2 | 6.96 to 7.00 | 151 to 157 |
+| The chosen one, with squarings in intrinsics. It needs a second copy of the term's code | 15.9 to 16.1 | 8.6 to 8.7 | 6.63 to 6.68 | 151 to 155 |
+| The chosen one, with inlined multiplications | 16.1 to 16.2 | 8.7 to 8.8 | 6.68 to 6.72 | 147 to 160 |
+
+The gain is 15%, where the count promised 25%. In a server, the workers' time for a bulk event fell from 10.7 to 11.6 µs to 9.6 to 10.0 µs, and the verifiers of one of four servers at peak from 0.162 to 0.173 core to 0.147 to 0.148.
+
+- **The first version gained nothing.** It used only intrinsics, and LLVM spilled the columns: a multiplication had 148 moves beside 179 operations.
+- **No Intel CPU was measured.** Skylake has two floating-point ports and three for integers, so by count it is about 4% slower there.
+- The backend now also needs FMA. A virtual machine that hides it gets the portable backend.
+
+| Not built | Why, by count |
+|---|---|
+| Five `f64` limbs | Each sum would need carries, and the bounds have no slack. It saves about 7% more |
+| A table of the keys' `x` coordinates, which the curve equation checks | A tenth of a signature at the peak workload's hit rate, for 64 MB |
+| SHA-512 in four lanes | 4% of a signature, for an own implementation of the hash |
+| Jobs of 2,048 signatures | 4%, and each job takes twice as long |
+| Coefficients of 64 bits from a secret seed | 8%, for a smaller security margin |
+
 ## Combining the coin
 
 Each server combines `f + 1` shares in every round: one multi-scalar multiplication (MSM) and one pairing check.
