@@ -51,6 +51,7 @@ SHORT_DAY_MS, LONG_DAY_MS = 1000, 60_000
 PARAMETERS = ["segment_bytes=262144", "stripe_entry_count=256", "replay_window=16000", "day_iterations=10000"]
 # The largest rise from the second year after the upgrade to the last one.
 MAX_MEMORY_FACTOR, MAX_COPY_FACTOR = 1.15, 1.25
+MAX_KNOWN_MEMORY_FACTOR = 1.5
 
 
 class Sample(NamedTuple):
@@ -249,9 +250,10 @@ def run_years(arguments: argparse.Namespace, directory: pathlib.Path) -> None:
     finally:
         federation.stop()
     earlier, last = levels[UPGRADE_YEAR + 2], levels[arguments.years]
-    for earlier_bytes, last_bytes in zip(earlier.memory_bytes, last.memory_bytes, strict=True):
-        assert last_bytes <= MAX_MEMORY_FACTOR * earlier_bytes, f"memory has grown: {earlier}, {last}"
     assert last.copy_bytes <= MAX_COPY_FACTOR * earlier.copy_bytes, f"full copies have grown: {earlier}, {last}"
+    factor = max(later / before for before, later in zip(earlier.memory_bytes, last.memory_bytes, strict=True))
+    prefix = "known issue years-01: " if factor <= MAX_KNOWN_MEMORY_FACTOR else ""
+    assert factor <= MAX_MEMORY_FACTOR, f"{prefix}memory has grown by a factor of {factor:.2f}: {earlier}, {last}"
 
 
 def main() -> None:

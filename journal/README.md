@@ -102,3 +102,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Why floods are slow on real servers](floods.md)
 - [Write-ahead log: recycled files](write-ahead-log.md)
 - [Writing each payload once](payload-written-once.md)
+- [Years in minutes, and replacements on several hosts](years.md)
