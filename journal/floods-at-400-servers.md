@@ -172,3 +172,8 @@ Both runs of 1,000 servers failed checks: 8 with the new code and 11 with 0.3.0,
 - **`bad-shares` alone causes the miss.** The guess that the floods do was wrong.
 - Without liars, one host that lost 56 to 63% of its CPU time probably sets the latency to the last server.
 - **The runs of 1,000 servers had a wrong set-up.** A host's cap stayed at 400 Mbit/s, which is 80 for each server instead of 200, and 15% of all bytes were retransmitted. The second and fourth results probably had the same cap.
+
+## Seventh question
+
+Release 0.4.0 needs its figures at full size, which one machine cannot give: T1 for three minutes, T2, T5 with the right link rate, T18, T24 and a power loss of all hosts.
+The same 200 hosts show whether the bounded search for invalid shares and the changes for floods and followers work at 400 servers, and remeasure `reveal-to-one` and a flood under CUBIC.
