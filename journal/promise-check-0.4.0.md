@@ -14,9 +14,9 @@ The load is 200 or 400 events a second with retries and near expiries, and about
 | Concurrent schedule | Steps |
 |---|---|
 | Faults of one server | Kills, pauses, power loss, a full disk, slow fsyncs, a CPU limit, cut, lossy and slow links |
-| Faults of one disk | A wipe, old copies with and without stamps, a peer's copy, a partial restore, and damage to up to 20 files of one of 31 kinds |
+| Faults of one disk | A wipe, old copies with and without stamps, a peer's copy, a partial restore, and damage to up to 20 files of one of 28 kinds |
 | Faults of all | Kills, power loss, partitions, and an outage of the object store |
-| Liars | Up to `f`, each with one to three of 24 behaviours |
+| Liars | Up to `f`, each with one to three of 25 behaviours |
 | Operators | Additions, removals, replacements, key rotations, parameters and a new mirror. Or an upgrade from 0.3.0, or to a later protocol version by the members' policies |
 | Erasures | Orders of old and new entries, orders with one key or a wrong ID, and `rampart erase` on one server |
 
