@@ -56,7 +56,13 @@ impl Wal {
             groups.into_iter().partition(|group| group.records.is_some());
         let conflicting_sequence = remove_duplicates(&mut intact_groups);
         let last = intact_groups.last().map_or(GroupHeader::default(), |group| group.header);
-        intact_groups.retain(|group| group.header.sequence >= last.first_retained_sequence);
+        // A file that is restored from a backup can have these sequence numbers, but of another DAG.
+        let find_epoch = |group: &StoredGroup| WalRecord::find_epoch(group.records.as_ref()?);
+        let epoch = intact_groups.last().and_then(find_epoch);
+        intact_groups.retain(|group| {
+            group.header.sequence >= last.first_retained_sequence
+                && find_epoch(group).zip(epoch).is_none_or(|(actual, last)| actual == last)
+        });
         // A marker has no payload that a later write could complete, so it stays.
         damaged_groups.retain(|group| {
             group.header.sequence > last.sequence && group.header.payload_length > 0
@@ -75,9 +81,7 @@ impl Wal {
         let mut wal = Self {
             disk,
             salt,
-            epoch: intact_groups
-                .iter()
-                .find_map(|group| WalRecord::find_epoch(group.records.as_ref()?)),
+            epoch: intact_groups.iter().find_map(find_epoch),
             next_sequence: 1 + if is_incomplete { max_sequence } else { last.sequence },
             segments,
             active_file: None,

@@ -321,6 +321,26 @@ fn loss_of_the_first_group_of_an_epoch_keeps_the_epoch() {
     }
 }
 
+/// The sequence numbers start again after a loss of `data/`, so they can match those of a backup.
+#[test]
+fn groups_of_an_earlier_dag_in_a_restored_file_are_dropped() {
+    let [old_disk, disk] = [(Epoch(0), 3), (Epoch(1 << 32), 6)].map(|(epoch, last_round)| {
+        let disk = create_disk();
+        open_disk(&disk).unwrap().wal.start_epoch(epoch, false).unwrap();
+        write_rounds(&mut open_disk(&disk).unwrap().wal, 2..=last_round);
+        disk
+    });
+    let (name, _) = locate_group(&old_disk, 2);
+    assert_ne!(name, locate_group(&disk, 6).0);
+    disk.create_file(&name).unwrap().write_at(0, &read_file(&old_disk, &name)).unwrap();
+    for _ in 0..2 {
+        let mut contents = open_disk(&disk).unwrap().wal_contents;
+        assert_eq!((contents.get_configuration_number().0, contents.is_incomplete), (1, true));
+        contents.records.retain(|record| matches!(record, WalRecord::Batch { .. }));
+        assert_eq!(list_rounds(&contents), [4, 5, 6]);
+    }
+}
+
 #[test]
 fn start_rewrites_a_torn_or_damaged_trailer() {
     for page_index in [3, 4] {
