@@ -1,6 +1,6 @@
 //! Withholds the bodies of approved orders, and removes those of enacted ones from the segments (E4, E5).
 
-use super::{Log, LogMaintenance, LogReader};
+use super::{Log, LogMaintenance, LogReader, withheld::scan_old_segment};
 use crate::Disk;
 use crate::checksum::{read_sealed_file, write_sealed_file};
 use crate::error::LogResult;
@@ -172,8 +172,16 @@ impl Log {
         let (orders, mut unremoved) = (&self.withheld.orders, Vec::new());
         let stored_positions =
             self.segments.get_first_position()..=self.get_served_tip().get_log_size();
+        let mut scanned_files = BTreeSet::new();
         for target in targets {
             let Some(segment) = self.open_stored_segment(target.position, files)? else { continue };
+            // One rewrite drops all torn records of the file.
+            if target.position < *stored_positions.start()
+                && scanned_files.insert(segment.get_first_position())
+                && scan_old_segment(&segment)?
+            {
+                unremoved.push(target);
+            }
             let positions = target.position..=target.position;
             let entry = self.segments.read_old_entries(&segment, positions, 1)?.pop();
             // A damaged record can hold most of the body.

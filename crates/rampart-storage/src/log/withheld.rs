@@ -46,6 +46,13 @@ pub fn is_erasure_complete(disk: &dyn Disk, id: &EventId, position: Position) ->
     Ok(stubs.get(&position) == Some(&Some(*id)))
 }
 
+/// Makes every intact record of a `segment` outside the log readable, because no start or repair
+/// corrects its tables. Returns whether it also has torn records, which can hold most of a body.
+pub(super) fn scan_old_segment(segment: &Segment) -> io::Result<bool> {
+    segment.rebuild_tables(0)?;
+    Ok(segment.count_invalid_bytes()? > 0)
+}
+
 impl WithheldBodies {
     pub fn open(disk: Arc<dyn Disk>, is_writable: bool) -> io::Result<Self> {
         Ok(Self {
@@ -288,6 +295,7 @@ impl Log {
         targets: &[ErasureTarget],
         served_end: Option<Position>,
     ) -> LogResult<bool> {
+        let has_torn_records = served_end.is_none() && scan_old_segment(segment)?;
         let mut positions = Vec::new();
         for ErasureTarget { position, id } in targets.iter().copied() {
             let entry = self.segments.read_old_entries(segment, position..=position, 1)?.pop();
@@ -303,7 +311,7 @@ impl Log {
             segment.append_records(&stubs, &Entry::compute_leaf_hashes(&stubs), None, position)?;
             positions.push(position);
         }
-        if !positions.is_empty() {
+        if has_torn_records || !positions.is_empty() {
             let end = RewriteEnd::AtLeast(served_end.unwrap_or_default());
             if !segment.rewrite_file(end, |_, _| true, served_end.is_some())? {
                 return Ok(false);

@@ -3,12 +3,14 @@
 use crate::epochs::open_log_store;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
-use rampart_core::ledger::{AccountRules, EpochStart, StoreError};
+use rampart_core::ledger::{AccountRules, EpochStart, StoreError, sealing::SharedLog};
 use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_storage::audit::Audit;
 use rampart_storage::{Disk, LogReader, open_log_read_only};
 use rampart_types::merkle::verify_inclusion;
-use rampart_types::{Entry, Epoch, Event, EventKind, IdentityKey, Nonce, Position, encode};
+use rampart_types::{
+    Entry, Epoch, ErasureTarget, Event, EventKind, IdentityKey, Nonce, Position, encode,
+};
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 pub const JOINER: usize = 3;
@@ -402,6 +404,41 @@ fn the_backfill_stores_no_erased_body_and_passes_one_that_all_peers_have_erased(
             && !has_bytes(&federation, JOINER, &BODIES[0])
     );
     assert_eq!(stored_entries[2..], federation.read_log(0)[2..]);
+}
+
+#[test]
+fn an_order_erases_a_body_of_an_incomplete_backfill_whose_offsets_are_lost() {
+    erase_incomplete_backfill(0);
+}
+
+#[test]
+fn an_order_erases_a_body_of_an_incomplete_backfill_whose_record_is_torn() {
+    erase_incomplete_backfill(1);
+}
+
+/// A power loss keeps the backfill's record without its last `lost_byte_count` bytes, and no offset.
+fn erase_incomplete_backfill(lost_byte_count: u64) {
+    const BODY: [u8; 100] = [b'o'; 100];
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    let event = sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &BODY);
+    let entries = federation.commit(&[event]);
+    federation.seal_segments(20);
+    federation.drop_requests(is_backfill);
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    let (log, leaf_hashes) = (federation.get_joiner_log(), Entry::compute_leaf_hashes(&entries));
+    log.write_old_entries(Position(1), (&entries, &leaf_hashes), &[], None).unwrap();
+    let disk = &federation.network.servers[JOINER].disk;
+    let file = disk.open_file(&format!("entries-{:020}", 1)).unwrap();
+    file.set_length(file.get_length().unwrap() - lost_byte_count).and(file.sync()).unwrap();
+    federation.remove_joiner_files(&[&format!("offsets-{:020}", 1)]);
+    federation.network.run_for(Duration::from_secs(1));
+    assert!(has_bytes(&federation, JOINER, &BODY[1..]));
+    let targets = entries.iter().filter_map(ErasureTarget::from_entry).collect();
+    federation.network.get_process(JOINER).maintenance.set_former_targets(&targets).unwrap();
+    federation.commit_votes(1, 1);
+    federation.network.run_for(Duration::from_secs(1));
+    assert!(!has_bytes(&federation, JOINER, &BODY[1..]));
 }
 
 #[test]
