@@ -60,3 +60,6 @@ The self-test plants 39 violations in a clean record, and the checker reports al
 | **Lost entries.** The manual counted a wiped server as recovered once it was `current`. Of four servers that pruned, three were wiped in turn under that rule, and about 14,000 of 20,000 entries were lost. Waiting for their shards lost none | The guarantees and the guide now name that condition, and so does the cause `repairing_shards` |
 | No server could join while sealing was over 16 segments behind | [check-01](bugs/check-01-no-join-during-a-sealing-backlog.md) |
 | A copy of another server's `data/` never sealed, pruned or served old entries | [check-02](bugs/check-02-copy-lists-a-foreign-store.md) |
+| An enacted order left a body in the incomplete backfill of a joiner that had lost power | [check-03](bugs/check-03-erased-body-in-an-incomplete-backfill.md) |
+| After a partial restore, a server took the vertices of an earlier configuration for equivocations of honest members | [check-04](bugs/check-04-restored-file-mixes-two-dags.md) |
+| An archive never repaired damaged entries that all its peers had pruned | [check-05](bugs/check-05-no-repair-of-pruned-entries.md) |

@@ -391,7 +391,7 @@ impl Ledger {
                 effects,
             )?;
         }
-        self.repair.poll(log, sources, effects)?;
+        self.repair.poll(log, (sources, &mut self.history.fetcher), effects)?;
         self.body_fetcher.poll(log, sources, effects)?;
         self.sealer.fetch_bodies(log, sources, effects);
         log.rebuild_replay_set(effects)?;

@@ -314,6 +314,43 @@ fn a_member_decodes_its_shard_itself_if_all_helpers_fail() {
     federation.wait_for_shards(6);
 }
 
+/// Removes the files with `prefixes` from the only archive, which must then serve all entries again.
+fn repair_archive(prefixes: &[&str]) {
+    let (mut federation, entries) = seal_history(4, 24);
+    for server in 1..4 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+    }
+    federation.network.stop(0);
+    crate::serving::corrupt_event(
+        &federation.network.servers[0].disk,
+        entries[300].get_event().unwrap(),
+    );
+    prefixes.iter().for_each(|prefix| federation.remove_files(0, prefix));
+    federation.network.start(0);
+    for _ in 0..60 {
+        federation.commit_votes(1, 1);
+        federation.network.run_for(Duration::from_secs(2));
+        let log = federation.get_log(0);
+        if entries.iter().all(|it| log.read_entry(it.position).ok().flatten().as_ref() == Some(it))
+        {
+            return;
+        }
+    }
+    panic!("the archive is not repaired after 120 s");
+}
+
+#[test]
+fn an_archive_decodes_damaged_entries_that_all_peers_have_pruned() {
+    repair_archive(&[]);
+    repair_archive(&[&format!("entries-{:020}", 1)]);
+}
+
+#[test]
+fn an_archive_without_snapshots_decodes_damaged_entries_that_all_peers_have_pruned() {
+    repair_archive(&["snapshot-"]);
+}
+
 #[test]
 fn an_archive_restores_the_segments_that_all_peers_have_pruned() {
     let (mut federation, entries) = prune_history(4);

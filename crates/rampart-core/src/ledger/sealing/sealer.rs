@@ -6,7 +6,7 @@ use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
 use crate::ledger::log::Log;
 use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
-use crate::ledger::{HaltReason, JobKind};
+use crate::ledger::{HaltReason, JobKind, StoreError};
 use crate::{Context, Timestamp};
 use rampart_types::{ConfigurationNumber, MemberId, Position, Seal, ServerSet};
 use std::{fmt, time::Duration};
@@ -89,7 +89,7 @@ pub(in crate::ledger) struct Sealer {
     busy_since: Option<Timestamp>,
     /// Fetches the bodies for which the worker waits.
     body_poll: Option<BodyPoll>,
-    /// The position of the last body that has stopped a step.
+    /// The position of the last body or corrupt entry that has stopped a step.
     missing_position: Position,
     revision: u64,
     /// The numbers of enacted targets and of seals at the last poll.
@@ -130,7 +130,7 @@ impl Sealer {
         self.revision
     }
 
-    /// Returns a sealed position whose body no peer has sent. Only a later snapshot lets the encoding continue.
+    /// Returns a sealed position whose body or entry no peer has sent. Only a later snapshot lets the encoding continue.
     pub fn get_blocked_position(&self, log: &Log) -> Option<Position> {
         let sealed_size = log.control.get_state()?.get_seals().get_sealed_size();
         let is_blocked = self.retry_delay >= MIN_BLOCKED_DELAY
@@ -166,8 +166,13 @@ impl Sealer {
                 return Err(HaltReason::CheckpointMismatch(log.get_head().commit_index));
             }
             Err(error) => {
-                if let SealingError::Body(body) = &error {
-                    self.missing_position = body.0;
+                match &error {
+                    SealingError::Body(body) => self.missing_position = body.0,
+                    // If the peers have pruned it, its repair needs a seal that follows it.
+                    SealingError::Log(StoreError::Corrupt(range)) => {
+                        self.missing_position = *range.end()
+                    }
+                    _ => {}
                 }
                 let message = Some(error.to_string());
                 if std::mem::replace(&mut self.status.error, message) != self.status.error {

@@ -73,7 +73,7 @@ struct Progress {
     /// `None` before the segment's first read, and for a server without fragments.
     shard: Option<ShardWriter>,
     has_started_segment: bool,
-    /// Whether a missing body has stopped the last encoding.
+    /// Whether a missing body or a corrupt entry has stopped the last encoding.
     is_blocked: bool,
     input: Option<Bytes>,
     output: Option<EncodedStripe>,
@@ -242,9 +242,11 @@ impl SealingWorker {
             // After an error, the segment's check or its repair reports the missing shard.
             progress.shard = self.stores.shards.extend_shard(index, Position(0), indexes).ok();
         }
-        let Progress { encoder, input, .. } = self.progress.insert(progress);
+        let Progress { encoder, input, is_blocked, .. } = self.progress.insert(progress);
         let positions = encoder.get_log_size() + 1..=encoder.get_stripe_end();
-        *input = Some(self.stores.log.read_encoded_entries(positions, MAX_STEP_BYTES)?.0);
+        let result = self.stores.log.read_encoded_entries(positions, MAX_STEP_BYTES);
+        *is_blocked |= matches!(result, Err(StoreError::Corrupt(_)));
+        *input = Some(result?.0);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use super::copies::Copies;
 use super::peer_poll::{EntryReply, PeerPoll};
 use super::salvage::Candidates;
 use crate::ledger::effects::Effects;
+use crate::ledger::history::StripeFetcher;
 use crate::ledger::log::{Log, LogHead, ignore_read_error};
 use crate::ledger::{LedgerConfig, StoreError, UnrepairedRange};
 use crate::link::Backoff;
@@ -198,6 +199,8 @@ struct Failure {
     /// A peer outside this set starts the next attempt before `retry_at`.
     asked_peers: ServerSet,
     retry_at: Timestamp,
+    /// Whether the store has been offered the decoded stripe since.
+    has_used_stripe: bool,
 }
 
 pub(in crate::ledger) struct Repair {
@@ -244,7 +247,7 @@ impl Repair {
     pub fn poll(
         &mut self,
         log: &mut Log,
-        sources: &Sources,
+        (sources, fetcher): (&Sources, &mut StripeFetcher),
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
         let (ranges, peers) = (self.list_damaged_ranges(log, effects), sources.get_reachable());
@@ -274,6 +277,32 @@ impl Repair {
             match attempt.poll(log, sources, &mut self.random, effects)? {
                 true => self.end_attempt(attempt, effects),
                 false => self.attempts.push(attempt),
+            }
+        }
+        self.decode_failed_ranges(log, fetcher, effects)
+    }
+
+    /// Takes the entries that no peer has sent from their sealed stripe, because all may have pruned them (H4).
+    fn decode_failed_ranges(
+        &mut self,
+        log: &mut Log,
+        fetcher: &mut StripeFetcher,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        let failures = self.failures.iter_mut().filter(|(_, it)| !it.has_used_stripe);
+        for (range, failure) in failures.take(MAX_ATTEMPT_COUNT) {
+            let position = failure.result.map(|it| it.first_missing_position);
+            let Some(stripe) = position.and_then(|it| fetcher.request_stripe(it)) else { continue };
+            failure.has_used_stripe = true;
+            effects.schedule_poll(effects.now);
+            let positions = log.store.find_missing_positions(range.first..=range.last);
+            let positions = ignore_read_error(positions).unwrap_or_default();
+            let mut entries = stripe.entries.clone();
+            entries.retain(|entry| positions.binary_search(&entry.position).is_ok());
+            log.admit_entries(&mut entries)?;
+            if !log.store.repair_entries(&entries)?.is_empty() {
+                tracing::info!(first_position = %range.first, last_position = %range.last, "decoded corrupt entries from shards");
+                effects.counters.repaired_range_count += 1;
             }
         }
         Ok(())
@@ -322,6 +351,9 @@ impl Repair {
         });
         let mut backoff = self.failures.get(&range).map(|it| it.backoff).unwrap_or_default();
         let retry_at = effects.now + backoff.take_delay(self.request_timeout / 2);
-        self.failures.insert(range, Failure { result, backoff, asked_peers, retry_at });
+        self.failures.insert(
+            range,
+            Failure { result, backoff, asked_peers, retry_at, has_used_stripe: false },
+        );
     }
 }
