@@ -158,6 +158,23 @@ fn invalid_proposal_is_refused_with_its_cause_and_takes_no_position() {
 
     let text = run_as(&cluster, 0, "proposal create --add new/descriptor.json").expect_success();
     assert!(text.contains("queued: it waits for the announcements of [\"omega\"]"), "{text}");
+    assert!(text.contains("genesis, and be reachable at the address"), "{text}");
+}
+
+#[test]
+fn init_of_a_joiner_prints_the_federation_id() {
+    let cluster = TestCluster::start(1, 0);
+    let arguments = "init --home new --name omega --address 127.0.0.1:1 --genesis genesis.json";
+    let text = run_rampart(cluster.get_directory(), arguments).expect_success();
+    assert!(text.contains(&cluster.federation.id.to_string()), "{text}");
+}
+
+#[test]
+fn inactive_operator_key_is_refused_with_its_cause() {
+    let cluster = TestCluster::start(1, 0);
+    run_rampart(cluster.get_directory(), "keygen --output operator.json").expect_success();
+    run_as(&cluster, 0, "member rotate-keys --operator-key operator.json")
+        .expect_failure(1, "operator key is still its identity key");
 }
 
 #[test]

@@ -209,7 +209,11 @@ fn describe_progress<'a>(
             (StageName::Voting, format!("it waits for {quorum} yes votes"))
         }
         Stage::Queued if !silent_names.is_empty() => {
-            (StageName::Queued, format!("it waits for the announcements of {silent_names:?}"))
+            let reason = format!(
+                "it waits for the announcements of {silent_names:?}; each must run with this \
+                 federation's genesis, and be reachable at the address of its descriptor"
+            );
+            (StageName::Queued, reason)
         }
         Stage::Queued if state.get_pending_change().is_some() => {
             (StageName::Queued, "it waits for the end of the pending change".to_owned())

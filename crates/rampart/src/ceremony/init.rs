@@ -55,21 +55,21 @@ pub fn run_init(arguments: InitArguments, output: Output) -> Result<()> {
         Config::new(listen_address, api_listen_address, Vec::new()),
         mirror.genesis_path.is_some(),
     );
-    let home = if is_joiner {
-        let (home, _) = create_later_home(home, config, mirror)?;
+    let (home, advice) = if is_joiner {
+        let (home, federation_id) = create_later_home(home, config, mirror)?;
         home.write_member_keys(&keys)?;
-        home
+        let advice = format!(
+            " Start the server, and ask a member to propose it.\n\
+             `rampart status` of that member must show the federation {federation_id}."
+        );
+        (home, advice)
     } else {
         let home = Home::create(home, &config)?;
         files::create_secret_file(
             &get_secrets_path(&home),
             &serde_json::to_vec_pretty(&keys.secrets)?,
         )?;
-        home
-    };
-    let advice = match is_joiner {
-        true => " Start the server, and ask a member to propose it.",
-        false => "",
+        (home, String::new())
     };
     let descriptor_path = home.get_directory().join("descriptor.json");
     write_public_json(&descriptor_path, &descriptor)?;

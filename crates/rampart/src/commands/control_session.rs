@@ -99,9 +99,15 @@ impl ControlSession {
     pub fn select_operator_key(&mut self, signer: Option<AccountSigner>) -> Result<()> {
         self.signer = signer.unwrap_or_else(|| self.signer.clone());
         let expected = self.get_own_member().operator_key;
+        let actual = self.signer.get_account_key();
+        if actual != expected && expected.0 == self.get_own_member().identity_key.0 {
+            bail!(
+                "--operator-key names the key {actual}, but this member's operator key is still its identity key; omit the option, or wait until the request of `set-operator-key` is activated"
+            );
+        }
         ensure!(
-            self.signer.get_account_key() == expected,
-            "this member's operator key is {expected}; name its file with --operator-key"
+            actual == expected,
+            "this member's operator key is {expected}, not {actual}; name its file with --operator-key"
         );
         Ok(())
     }

@@ -78,7 +78,7 @@ async fn run_steps(directory: &Path, output: Output) -> Result<DemoReport> {
     output.print_note("4. The account posts again. The post is accepted.")?;
     let accepted_post = submit(EventKind::Post, "Hello, world", Verdict::Accepted).await?;
 
-    output.print_note("5. The mirrors agree: each server's log has the same Merkle root.")?;
+    output.print_note("5. The servers agree: each server's log has the same Merkle root.")?;
     let log_size = accepted_post.entry.position;
     let mirror_roots = compare_mirrors(&cluster, &federation, log_size, output).await?;
 
