@@ -385,8 +385,11 @@ fn the_bounds_on_twins_fit_4_gib_at_400_servers() {
         server.view.get_committee().get_max_faulty() * compute_max_weight(&server.view);
     let allowance_bytes = 504 << 20;
     let total_mib = (3 * (reserve_bytes + allowance_bytes)) >> 20;
-    assert!(total_mib <= 5000, "regression of K15: {total_mib} MiB");
-    assert!(total_mib <= 4096, "known issue K15: {total_mib} MiB");
+    assert!(total_mib <= 5000, "regression of K15: {total_mib} MiB from faulty peers");
+    // Liars can give each honest peer its own versions, which that peer then supplies or sponsors.
+    let (reserve_bytes, allowance_bytes) = (3 * reserve_bytes, 2992 << 20);
+    let total_mib = (3 * (reserve_bytes + allowance_bytes)) >> 20;
+    assert!(total_mib <= 4096, "known issue K15: {total_mib} MiB from all peers");
 }
 
 #[test]
