@@ -39,8 +39,8 @@ impl ShareCollector {
     /// Invalid shares are removed, and their senders are added to `invalid_signers`, whose shares are
     /// skipped. Each faulty server therefore causes at most one failed aggregation until the caller
     /// clears that set. The caller must do so when a signature is overdue: a sender may have been
-    /// repaired, and a quorum may need its share. It must not do so during a search, or on a slow
-    /// processor the searches would never end.
+    /// repaired, and a quorum may need its share. However often it does, the searches end, because
+    /// a removed share returns only behind all others.
     pub fn try_aggregate(
         &mut self,
         context: &Context,

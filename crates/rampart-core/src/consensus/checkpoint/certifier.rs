@@ -298,7 +298,6 @@ impl Certifier {
     pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
         let timeout = view.timing.get_commit_timeout() * SIGNER_RESET_TIMEOUT_COUNT;
         if !self.invalid_signers.is_empty()
-            && !self.has_pending_checks
             && self.has_waited(view, timeout)
             && view.now >= self.next_signer_reset_at
         {

@@ -16,6 +16,7 @@ mod checkpoint_shares;
 mod coins;
 mod disk_copies;
 mod equivocation;
+mod full_uplinks;
 mod invalid_shares;
 mod load;
 mod mempool;

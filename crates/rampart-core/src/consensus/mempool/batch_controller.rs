@@ -12,6 +12,13 @@ use std::{collections::VecDeque, time::Duration};
 
 /// The share of the uplink for own batches and forwards.
 const PAYLOAD_SHARE_OF_UPLINK: f64 = 0.78;
+/// The part of that share from which replies make the uplink *contended*. Only more than `f` requesters
+/// reach it, and the server then holds batches that honest peers lack; see `journal/full-uplinks.md`.
+const CONTENDED_REPLY_SHARE: f64 = 1.0 / 3.0;
+/// The charge for one byte of replies on such an uplink. With 1 it is 99% full, and spare replies get no turn.
+const CONTENDED_CHARGE_FACTOR: f64 = 1.25;
+/// The time constant of the mean rate of replies.
+const REPLY_AVERAGE_SECONDS: f64 = 1.0;
 /// The shortest period for which one batch may take the uplink's rate.
 const MIN_BATCH_PERIOD: Duration = Duration::from_millis(250);
 /// The target delay from a proposal to a quorum of acknowledgements, in unloaded rounds. The usual
@@ -40,6 +47,8 @@ pub(super) struct BatchController {
     /// Holds one batch period, so that a burst waits in the mempool, where relays can still take
     /// it, and not in the uplink.
     uplink_bucket: TokenBucket,
+    /// The mean rate of the replies that have delayed own batches, for each recipient, and its last update.
+    reply_rate: (f64, Timestamp),
     /// When this server last proposed a vertex.
     proposed_at: Timestamp,
     /// The share of about the last second in which a group commit was outstanding.
@@ -72,6 +81,7 @@ impl BatchController {
             upload_bytes_per_second: config.upload_bytes_per_second as f64,
             author_bucket: TokenBucket::new(author_rate.bytes_per_second),
             uplink_bucket: TokenBucket::new(author_rate.bytes_per_second),
+            reply_rate: Default::default(),
             proposed_at: Timestamp::ZERO,
             clock: RoundClock::default(),
             commit_clock: RoundClock::default(),
@@ -196,9 +206,33 @@ impl BatchController {
 
     /// Returns the bytes that the uplink takes at `time`. A batch may exceed them by one item.
     pub fn get_uplink_bytes(&self, view: &View, time: Timestamp) -> usize {
+        // Replies will take their part of the refill until `time`.
+        let reply_share = self.get_reply_share(view.now) * CONTENDED_CHARGE_FACTOR;
+        let time = match self.is_uplink_contended(view.now) {
+            true => time - time.saturating_sub(view.now).mul_f64(reply_share.min(1.0)),
+            false => time,
+        };
+        self.uplink_bucket.get_balance(self.compute_uplink_burst(view), time)
+    }
+
+    /// Returns the size of the full uplink bucket.
+    pub fn compute_uplink_burst(&self, view: &View) -> usize {
         let period = self.compute_batch_period(view);
-        let burst_bytes = self.uplink_bucket.get_bytes_per_second() * period.as_secs_f64();
-        self.uplink_bucket.get_balance(burst_bytes.ceil() as usize, time)
+        (self.uplink_bucket.get_bytes_per_second() * period.as_secs_f64()).ceil() as usize
+    }
+
+    /// Returns whether replies take more than [`CONTENDED_REPLY_SHARE`] of the uplink's rate.
+    pub fn is_uplink_contended(&self, now: Timestamp) -> bool {
+        self.get_reply_share(now) > CONTENDED_REPLY_SHARE
+    }
+
+    fn get_reply_share(&self, now: Timestamp) -> f64 {
+        self.get_reply_rate(now) / self.uplink_bucket.get_bytes_per_second().max(1.0)
+    }
+
+    fn get_reply_rate(&self, now: Timestamp) -> f64 {
+        let (rate, charged_at) = self.reply_rate;
+        rate * (-now.saturating_sub(charged_at).as_secs_f64() / REPLY_AVERAGE_SECONDS).exp()
     }
 
     /// Returns the free bytes in both windows. A batch may exceed them by one item.
@@ -331,7 +365,11 @@ impl BatchController {
 
     /// Charges `byte_count` bytes of replies to the uplink.
     pub fn charge_uplink(&mut self, view: &View, byte_count: usize) {
-        self.uplink_bucket.spend(byte_count / count_recipients(view), view.now);
+        let byte_count = (byte_count / count_recipients(view)) as f64;
+        let factor = if self.is_uplink_contended(view.now) { CONTENDED_CHARGE_FACTOR } else { 1.0 };
+        self.uplink_bucket.spend((byte_count * factor) as usize, view.now);
+        self.reply_rate =
+            (self.get_reply_rate(view.now) + byte_count / REPLY_AVERAGE_SECONDS, view.now);
     }
 
     /// Records that a majority acknowledges an own batch. Beside `f` peers that acknowledge nothing, its

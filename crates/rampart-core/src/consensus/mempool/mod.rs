@@ -234,9 +234,15 @@ impl Mempool {
         // The largest event can exceed the unreserved share of a full bucket.
         let may_fill = is_reserved || is_late && forward.size > MAX_EVENT_BYTES / 2;
         let share = if may_fill { 1.0 } else { UNRESERVED_SHARE };
+        // A forward can exceed the uplink's whole burst, so it needs at most half of that.
+        let min_uplink_bytes = match self.controller.is_uplink_contended(view.now) {
+            true => forward.size.min(self.controller.compute_uplink_burst(view) / 2),
+            false => 0,
+        };
         let fits_buckets = |queued_bytes: usize| {
+            let uplink_bytes = if queued_bytes > 0 { min_uplink_bytes } else { 0 };
             queued_bytes + forward.size <= self.controller.get_balance(view, batch_time, share)
-                && queued_bytes < self.controller.get_uplink_bytes(view, batch_time)
+                && queued_bytes + uplink_bytes < self.controller.get_uplink_bytes(view, batch_time)
                 && (priority != ForwardPriority::NewOrigin
                     || queued_bytes < self.controller.get_spare_bytes(view))
         };
@@ -373,8 +379,12 @@ impl Mempool {
         let overdue_bytes =
             self.count_bytes_before(view.now.saturating_sub(compute_queue_delay(view)));
         let allowed_bytes = self.controller.get_batch_bytes(view);
-        let target_bytes = (allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes))
-            .min(self.controller.get_uplink_bytes(view, view.now));
+        // On a contended uplink, one forward can take the whole balance in every round.
+        let is_contended = self.controller.is_uplink_contended(view.now);
+        let uplink_bytes = self.controller.get_uplink_bytes(view, view.now)
+            + if is_contended { relayed_bytes } else { 0 };
+        let target_bytes =
+            (allowed_bytes.max(bytes.len() + overdue_bytes).min(max_bytes)).min(uplink_bytes);
         let (mut own_events, mut byte_count) = (Vec::new(), relayed_bytes);
         for queue in self.queues.iter_mut().filter(|_| self.relayed.is_empty()) {
             if byte_count < target_bytes {

@@ -119,7 +119,7 @@ impl DayShares {
             self.send_own_share(members, false, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
         }
-        if effects.now >= self.retry_at && !self.shares.is_searching() {
+        if effects.now >= self.retry_at {
             self.invalid_signers = ServerSet::EMPTY;
         }
         let (invalid_signers, mut budget) = (&mut self.invalid_signers, CheckBudget::POLL);

@@ -49,14 +49,15 @@ fn has_certificate(index: u64) -> impl Fn(&Consensus) -> bool {
 #[test]
 fn the_search_for_invalid_checkpoint_shares_spans_polls_and_is_not_repeated_for_a_late_certificate()
 {
-    let fixture = Fixture::with_size(SERVER_COUNT.into());
+    let fixture = Fixture::with_size(400);
     let mut server = fixture.start_paced_server();
-    let poll_counts = [(1, Duration::ZERO), (2, Duration::from_secs(1))].map(|(index, now)| {
+    let poll_counts = [(1, 0), (2, 3)].map(|(index, late_round_count)| {
+        let now = server.view.timing.get_round_duration() * late_round_count;
         let checkpoint = execute_commit(&fixture, &mut server, index).checkpoint;
         add_shares(&fixture, &mut server, checkpoint);
         count_polls(&mut server, now, has_certificate(index))
     });
-    assert!(poll_counts[0] >= 5 && poll_counts[1] == 1, "{poll_counts:?}");
+    assert!(poll_counts[0] >= 50 && poll_counts[1] == 1, "{poll_counts:?}");
 }
 
 #[test]
