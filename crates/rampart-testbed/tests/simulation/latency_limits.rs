@@ -121,6 +121,18 @@ fn commits_take_under_5_seconds_while_flooders_leave_f_servers_without_their_bat
     }
 }
 
+/// Every quorum needs the slow server, which keeps up with the honest load alone.
+#[test]
+#[should_panic(expected = "known issue K24")]
+fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
+    let arguments = format!(
+        "{PEAK_ARGUMENTS} --max-round-interval-ms 400 --cpu-percent 16 --slow-server-count 1 \
+         --onset-round 20 --behaviour flood-within-rules"
+    );
+    let [control, issue] = [8, 4].map(|percent| format!("--slow-server-cpu-percent {percent}"));
+    assert_known_latency("K24", &arguments, &control, &issue, RegressionBounds::new(12, 10));
+}
+
 /// If the acknowledgement window waits for a quorum, and so for the slowest server, 10 to 14% are refused.
 #[test]
 fn a_slow_server_beside_liars_that_acknowledge_nothing_closes_no_window() {
