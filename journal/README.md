@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Flooders with faster links, and the onset of missing acknowledgements](downlink-floods.md)
 - [Floods beside a server that is short of CPU time](floods-on-slow-hosts.md)
 - [The search for invalid shares](invalid-shares.md)
+- [Flooded holders of partial batches](full-uplinks.md)
 - [Flooding](flooding.md)
 - [Follower mode and freshness by reports](followers.md)
 - [The last server on a slow host](slow-hosts.md)

@@ -13,3 +13,6 @@ A second mechanism may be closer to the measured runs. With the options of [K25]
 At 200 Mbit/s a write already has that size, so that is no fix for 400 servers.
 
 **Later.** [The bounds on a downlink](../downlink-floods.md) lowered the modelled test to 3.5 to 4.3 s with at most 1.6% refused. Before them, 400 real servers had a p99.9 of 5.4 s under `flood-within-rules`, all in the first 2 s.
+
+[The search for invalid shares](../invalid-shares.md) caused the failure of `bad-shares`, and [contended uplinks](../full-uplinks.md) a part of that with delayed acknowledgements.
+`latency_limits::commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server` is expected to fail, with a p99 of about 8 s.

@@ -12,9 +12,9 @@ use std::{collections::VecDeque, time::Duration};
 
 /// The share of the uplink for own batches and forwards.
 const PAYLOAD_SHARE_OF_UPLINK: f64 = 0.78;
-/// The part of that share from which replies make the uplink *contended*. Only more than `f` requesters
-/// reach it, and the server then holds batches that honest peers lack; see `journal/full-uplinks.md`.
-const CONTENDED_REPLY_SHARE: f64 = 1.0 / 3.0;
+/// The part of that share from which the replies that delay own batches make the uplink *contended*.
+/// The rules for that state cause refusals in a burst without a flood; see `journal/full-uplinks.md`.
+const CONTENDED_REPLY_SHARE: f64 = 0.25;
 /// The charge for one byte of replies on such an uplink. With 1 it is 99% full, and spare replies get no turn.
 const CONTENDED_CHARGE_FACTOR: f64 = 1.25;
 /// The time constant of the mean rate of replies.
