@@ -300,6 +300,7 @@ async fn commits_a_wiped_server_and_a_mirror_continue_after_all_servers_have_era
     cluster.wipe(3);
     cluster.restart(3);
     let saved_entry = cluster.save_events(&[cluster.sign_vote(3)]).await.remove(0);
+    cluster.wait_until_current(&[3]);
     cluster.wait_for_position(3, saved_entry.position).await;
     let new_mirror = TestMirror::start(&cluster, &cluster.get_urls());
     new_mirror.wait_for_state("current");

@@ -258,7 +258,10 @@ fn members_report_a_missing_vote_and_a_change_that_has_timed_out() {
     assert!(!status.contains("vote_requested") && !status.contains("change_stalled"), "{status}");
     federation.pass_proposal(&[1, 2, 3], "--protocol-version 1000");
     federation.wait_for_cause(0, "change_stalled");
-    let summary = &federation.wait_for_status(0, "state", "current")["membership"];
+    // The summary is sampled apart from the causes.
+    let fetch_summary = || federation.wait_for_status(0, "state", "current")["membership"].take();
+    wait_until("the summary has a reason", || !fetch_summary()["waiting_reason"].is_null());
+    let summary = fetch_summary();
     assert_eq!(summary["open_proposal_count"], 2, "{summary}");
     assert!(summary["waiting_reason"].to_string().contains("protocol version 1000"), "{summary}");
 }
