@@ -311,7 +311,7 @@ fn add_term(columns: &mut Columns, [i, j]: [usize; 2], left: __m256d, right: &__
             low = inout(ymm_reg) column.low,
             left = in(ymm_reg) left,
             right = in(reg) right,
-            options(readonly, nostack, preserves_flags),
+            options(readonly, nostack),
         )
     };
 }
