@@ -12,8 +12,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from cluster import RAMPART, TESTBED, Cluster, JsonObject, run_command
 
 TIMEOUT_SECONDS = 300
-# Half of its reserve must hold what a server keeps while sealing lags, which is up to 30 MB.
-VOLUME_BYTES = 1 << 30
+VOLUME_BYTES = 256 << 20
 SETTINGS = {
     # Every server prunes as early as it may.
     "max_disk_bytes": 1,

@@ -18,6 +18,10 @@ had a load average of 40 to 300 from other work.
 | `messages_of_all_sizes` | 1 of 57 | The dialer saw no link 50 ms after its handshake, because the event loop had not run. It dialled again, and the second link dropped the first one's queue | A dial ends when the event loop has taken the link |
 | `twin-process.toml` | 1 of 5 | A reader that fails over to the twin records the roots first. The checker ignores that server, and the honest servers' equal roots were dropped as duplicates | Each server's recomputed roots are recorded |
 | `edge_case_signatures` | 1 of about 40 on 32 cores; 1 of 5 with pauses of up to 2 s | A server that is 16 rounds behind answers `unavailable`, as documented. With rounds of 5 ms that takes a pause of 80 ms | The helpers that submit to one server retry on that code, as clients do |
+| `commits_a_wiped_server_and_a_mirror` | 1 of 2 | It asked a restarted server that did not listen yet | It waits until that server is `current` |
+| `members_report_a_missing_vote` | 1 of 2 | The membership summary is sampled, and was older than the cause | It waits for a summary with a reason |
+| `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | None yet |
+| `a_receipt_beyond_a_rolled_back_log` | Twice at a load average of 250 | It waits for 12 rounds, and proposals pause `gc_depth` rounds after the last certificate | None yet |
 | `clients_that_stall` | 3 of 3 | A read with a timeout returns `EINTR` after a stop | `read_to_end`, which retries |
 | Tests that pause servers | Found by reading | `SIGSTOP` stops a process only when one chosen thread is scheduled, and the others vote until then | The sender waits with `waitid` |
 | `nearby_peers_get_a_vertex` | Found by reading | It read the start time after the send, so a descheduled test saw no pacing | It reads the time first |

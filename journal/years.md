@@ -58,8 +58,8 @@ and verified all 411,952 receipts, which seven committees had signed, in 143 s. 
 The latency until every server serves an event is not in the table, because it waits for the server that its full disk has halted.
 
 A second run stopped in year 2, at a load average of 310. The member that had half of its reserve left used up those 8 MB in 74 s and halted, as [documented](../docs/pruning.md#a-full-disk):
-it had pruned all that it may. The scenario had assumed that this cannot happen. Its file systems now have 1 GiB instead of 256 MiB, so half a reserve exceeds
-a whole `data/`, and the assertion is unchanged. That size has run only for four years on 16 members.
+it had pruned all that it may. The scenario had assumed that this cannot happen. File systems of 1 GiB avoid it, but half of their reserve exceeds
+a whole `data/`, so the check would pass without pruning. They keep 256 MiB, and the scenario can fail at this step on a saturated machine.
 
 ## Limits
 
