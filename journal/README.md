@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a request at a public server](public-server.md)
 - [The flood bounds at 400 servers](floods-at-400-servers.md)
 - [Shards reach their store through data/, and an export is one object a segment](stores.md)
+- [The default draw has every feature, and weakened tests are restored](seeds-and-fuzzing.md)
 - [The founding ceremony](founding-ceremony.md)
 - [The load generator and its history](load-generator.md)
 - [The onset of equivocation](equivocation-onset.md)

@@ -9,3 +9,5 @@ and learns only there of the orders that outdate its shards.
 **Real settings.** A segment has 256 MiB by default. A fix needs votes on several segments in the control state, which is a change of the protocol.
 
 **Test.** `sealing::seals_keep_up_with_segments_that_fill_faster_than_a_commit` has segments of 4 KiB, and is expected to fail. Its control has 32 KiB.
+
+**Perhaps related.** In [five seeds](../seeds-and-fuzzing.md#runs) with a flooding liar, the assignment of a change stays incomplete until the timeout. That was not traced, and has no test.
