@@ -64,3 +64,52 @@ The self-test plants 39 violations in a clean record, and the checker reports al
 | After a partial restore, a server took the vertices of an earlier configuration for equivocations of honest members | [check-04](bugs/check-04-restored-file-mixes-two-dags.md) |
 | An archive never repaired damaged entries that all its peers had pruned | [check-05](bugs/check-05-no-repair-of-pruned-entries.md) |
 | After a restart, `missing_shard_count` is 0 until the shards have been checked | **Open:** [check-06](bugs/check-06-shard-count-after-a-restart.md) |
+
+Two small errors remain. For up to a second after a start, `membership` in the status has zeros, and a member whose keys are not in the genesis logs the cause `joining`.
+
+## Runs
+
+The machine was shared, with load averages of 55 to 250 on 32 cores. A seed fixes the draws but not the timing, so a rerun is a similar schedule.
+
+| Commits | Runs | With liars | Faults | Entries | Replies | Configurations | Erased bodies | Failed runs |
+|---|---|---|---|---|---|---|---|---|
+| `f63be6a0` to `2c8dc030` | 67 | 25 | 1,608 | 987,889 | 1,215,395 | 399 | 3,137 | 17 |
+| `40ecc347` | 15 | 8 | 316 | 229,767 | 263,028 | 66 | 589 | 2 |
+| `ebd44731` | 7 | 3 | 80 | 97,012 | 106,873 | 26 | 210 | 0 |
+
+No run broke P1, P2, P3 or P5 within the documented faults. A server became a follower in 24 runs. Runs of 1, 2 and 3 founders are included, one each.
+
+Six of the first 17 failures are check-01 to check-06. The other eleven were errors of the recorder, or documented behaviour that the checker now excuses:
+
+- The 10 s wait of a first start, the closed links of a rotating member, the log line of a full disk, and a removed server that is not `current`.
+- A pending retry from before a joiner's first position (N3). In two runs that explanation was inferred, because the record was gone.
+- An `audit` that reports damage which the schedule did to an older snapshot or to a certificate.
+
+The two failures on `40ecc347` were not rerun:
+
+| Seed | Violation | Explanation |
+|---|---|---|
+| 17 | Sealing was 19,600 entries behind at the end | One segment is sealed in each commit latency, and this run filled three a second. Default segments take over 30 s at peak load |
+| 17 | 18 events took over 5 s; the ten that were listed took 5.3 s, in one request to a new member beside `f` faults | **Not traced** |
+| 19 | Two of four members were `no_quorum` at a switch, and one event was refused | A rotation closes that member's links, and another member was down |
+| 19 | One event stayed pending for 8 s on a server that had installed a snapshot | **Not traced** |
+
+On `2c8dc030`, `benchmarks/load.py 100 5000:20` saved 4,966 events a second with a p99 of 488 ms, and had no refusal, unknown outcome or violation.
+
+## Scripts of the bugs of 0.3.0
+
+| Bugs | Commit | Result |
+|---|---|---|
+| repair-01 | `40ecc347` | Passes: repaired in 1.4 s. The script was adapted to segments, and keeps rejected bodies |
+| resume-01, ops4-03, K1 with file backups | `40ecc347` | Pass: commits stop, and none of 20 receipts is void. The set-up now runs `confirm-intact` |
+| feed-01, import-01, leak-01, report-01 to report-05 | `40ecc347` | All eight pass unchanged |
+| overload-01 | `c92aebb2` | Passes: 42,000 to 52,000 saved a second while 100,000 are scheduled, of which the client skips a third or more. A second client waits at most 0.51 s |
+| start-01, with the default payload limit only | `c92aebb2` | Passes: after a pool of 659 MB, a restart is `current` in 1.5 s with a peak of 95 MiB |
+
+## Not checked
+
+- More than 11 members under faults, default segment sizes, latency at peak load, and memory over a long run.
+- Flooding liars, lies at the HTTP API, liars during an upgrade, and liars or member changes during a resume.
+- Cancelled orders and proposals, the policies `vote_absent_days` and `vote_with`, conflicting evidence, forks, and `storage import`.
+- Pruning after an upgrade from 0.3.0, whose segments are too large for these runs. Upgrades from 0.1.0 and 0.2.0 under load.
+- The protocol upgrade after `c92aebb2`. S3 stores other than MinIO, torn sectors, and changed clocks.
