@@ -30,7 +30,7 @@ Of the last row's runs, 3,097 had switches, 3,043 control events, 1,713 orders, 
 
 | Failed seeds, without the leading 400 | Cause |
 |---|---|
-| 1002446 | A server cannot start: [seed-09](bugs/seed-09-start-after-a-snapshot.md), open |
+| 1002446 | A server cannot start: [seed-09](bugs/seed-09-start-after-a-snapshot.md), fixed after these runs |
 | 0054227 | A wiped server got no snapshot during a backlog of seals. It passes since `8e8f9738` |
 | 0051813 | [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md) |
 | 0020385, 0050917, 0051326, 0101618, 0101712, 0102783, 0105549, 0107851, 0108787, 0110422, 0113430, 0401579, 0404090, 0404713, 0415425, 0416776, 0418901, 0419988, 0421369, 0421373, 0422583, 0423968, 0426230, 0431257, 0432241, 1001332, 1006018, 1006486, 1021908, 1026463 | Seals miss the timeout: [seed-07](bugs/seed-07-seal-records-in-a-small-replay-window.md) or [seed-08](bugs/seed-08-one-seal-for-each-commit.md). They were classified by their backlog and their flooding liars, and not traced. 0426230 has no liar, and converges 48 s late |

@@ -1,10 +1,13 @@
 # seed-09: a start fails after a snapshot and a power loss
 
-Open. Found by simulator seed 4001002446 at `40ecc347`, which a model ran. It has four honest servers, pruning, one switch and resumes.
+Fixed. Found by simulator seed 4001002446 at `40ecc347`, which a model ran. It has four honest servers, pruning, one switch and resumes.
 
-**How it shows.** Server 0 loses its disk, installs the snapshot at position 580, and restarts twice without a fault. It then requests the positions 357 to 380 as a repair, and loses power.
-`resume plan` fails with "cannot read the active configuration", and the next start with `StoreError::Pruned(581)`.
+**How it showed.** Server 0 loses its disk, installs the snapshot at position 580, fetches the earlier stripe tables, and loses power. Its next start failed with `StoreError::Pruned(581)`.
 
-**Cause.** `ControlTracker::open` looks for a base snapshot. `is_log_prefix` reads the root at a size from the first stored position less one on, and the tree answers `Pruned`. Why it lacks those nodes is not traced.
+**Cause.** `Tree::prepend_table` writes Merkle nodes without a sync. Only a flush of the tip synced them, but every manifest recorded the shorter missing prefix. So the manifest relied on nodes that the power loss dropped.
 
-**Test.** `seeds::a_server_that_has_installed_a_snapshot_starts_after_a_power_loss` is expected to fail, and allows no other violation.
+**Fix.** `write_manifest` syncs the nodes after it has read that prefix. `seeds::a_server_that_has_installed_a_snapshot_starts_after_a_power_loss` fails without that.
+
+**Wrong first attempt.** Skipping a snapshot whose root cannot be read let the server start, but it then never served position 670.
+
+**Not tested.** Damage to those nodes on the device could stop a start in the same way if no copy of the control state matches the head. A start knows no seals yet, so it cannot take them from the tables.

@@ -187,7 +187,6 @@ impl Log {
         let Some(tip) = pending_tips.lock().front().cloned() else { return Ok(false) };
         let (old_size, new_size) = (state.flushed_tip.get_log_size(), tip.get_log_size());
         self.segments.flush_tables()?;
-        self.tree.sync_files()?;
         self.registrations.sync_file()?;
         state.compactor.flush_table(old_size + 1..=new_size)?;
         pending_tips.lock().pop_front();
@@ -214,7 +213,9 @@ impl Log {
         let last_position = log_size.max(self.segments.get_first_position());
         manifest.segment_positions.retain(|position| *position <= last_position);
         manifest.day_ends.retain(|(position, _)| *position <= log_size);
-        // The names of new files must be durable before a manifest relies on them.
+        // The Merkle nodes from `missing_prefix` to `tip`, and the names of new files, must be durable
+        // before a manifest relies on them.
+        self.tree.sync_files()?;
         self.disk.sync_directory()?;
         write_sealed_file(&*self.disk, MANIFEST_FILE_NAME, &manifest)?;
         state.compactor.remove_obsolete_files()

@@ -273,10 +273,6 @@ fn a_server_that_follows_the_log_by_downloads_proposes_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue seed-09")]
 fn a_server_that_has_installed_a_snapshot_starts_after_a_power_loss() {
-    let result = run_scenario(Scenario::draw(4_001_002_446, None).with_drawn_features());
-    let message = result.err().map(|violation| violation.to_string()).unwrap_or_default();
-    assert!(!message.contains("stores no entry before"), "known issue seed-09: {message}");
-    assert_eq!(message, "");
+    run_scenario(Scenario::draw(4_001_002_446, None).with_drawn_features()).unwrap();
 }
