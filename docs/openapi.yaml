@@ -848,6 +848,7 @@ components:
             pruning_wait: { enum: [unsealed, retention, shard, error, null] }
             pruning_error: { type: [string, "null"] }
             missing_shard_count: { $ref: "#/components/schemas/Count" }
+            unchecked_shard_count: { $ref: "#/components/schemas/Count" }
             shard_error: { type: [string, "null"] }
         limits: { $ref: "#/components/schemas/Limits" }
     DiagnosticsReply:

@@ -63,7 +63,7 @@ The self-test plants 39 violations in a clean record, and the checker reports al
 | An enacted order left a body in the incomplete backfill of a joiner that had lost power | [check-03](bugs/check-03-erased-body-in-an-incomplete-backfill.md) |
 | After a partial restore, a server took the vertices of an earlier configuration for equivocations of honest members | [check-04](bugs/check-04-restored-file-mixes-two-dags.md) |
 | An archive never repaired damaged entries that all its peers had pruned | [check-05](bugs/check-05-no-repair-of-pruned-entries.md) |
-| After a restart, `missing_shard_count` is 0 until the shards have been checked | **Open:** [check-06](bugs/check-06-shard-count-after-a-restart.md) |
+| After a restart, `missing_shard_count` is 0 until the shards have been checked | Fixed after the last run: [check-06](bugs/check-06-shard-count-after-a-restart.md) |
 
 Two small errors remain. For up to a second after a start, `membership` in the status has zeros, and a member whose keys are not in the genesis logs the cause `joining`.
 

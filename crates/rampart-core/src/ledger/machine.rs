@@ -483,7 +483,7 @@ impl Ledger {
             unrepaired_range: self.repair.get_unrepaired_range(),
             sealing: self.resealer.extend_status(self.sealer.get_status().clone()),
             joining: self.joining.get_status(),
-            storage: self.history.get_status(),
+            storage: self.history.get_status(&self.log),
             counters: self.effects.counters,
         };
         let state = (

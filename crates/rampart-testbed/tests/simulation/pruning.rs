@@ -167,6 +167,34 @@ fn a_server_without_room_for_shards_still_prunes_and_later_restores_them() -> Te
 }
 
 #[test]
+fn a_restarted_server_counts_each_absent_shard_as_missing_or_unchecked() -> TestResult {
+    let (mut simulation, server) = (Simulation::new(create_pruning_scenario(4))?, ServerIndex(2));
+    let disk = simulation.get_disk(server);
+    disk.create_file("other-data").unwrap().set_length(240 << 20).unwrap();
+    disk.set_capacity(Some(256 << 20));
+    wait_for_pruning(&mut simulation, build_set(0..4), 3)?;
+    simulation.crash_server(server, CrashKind::Kill);
+    simulation.start_server(server)?;
+    let mut has_unchecked_shards = false;
+    for _ in 0..2000 {
+        simulation.run_for(std::time::Duration::from_millis(1))?;
+        let storage = &get_view(&simulation, 2).ledger.storage;
+        // The view is empty until the ledger has published a status with its control state.
+        if !has_unchecked_shards && *storage == Default::default() {
+            continue;
+        }
+        assert!(storage.missing_shard_count + storage.unchecked_shard_count >= 16, "{storage:?}");
+        has_unchecked_shards |= storage.missing_shard_count == 0;
+    }
+    assert!(has_unchecked_shards, "the check had reached a missing shard before the first sample");
+    disk.set_capacity(None);
+    simulation.converge()?;
+    Ok(simulation.run_until("all shards are checked", |it| {
+        get_view(it, 2).ledger.storage.unchecked_shard_count == 0
+    })?)
+}
+
+#[test]
 fn all_members_are_replaced_in_turn_and_pruned_history_stays() -> TestResult {
     let mut simulation = Simulation::new(create_changing_scenario(8))?;
     wait_for_pruning(&mut simulation, build_set(0..4), 3)?;

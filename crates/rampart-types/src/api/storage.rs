@@ -145,7 +145,9 @@ pub struct StorageStatus {
     pub pruning_error: Option<String>,
     /// The sealed segments of which this member is known to lack its shard.
     pub missing_shard_count: u64,
-    /// Why their repair has failed last.
+    /// The sealed segments whose shards it has not checked since its start or the last change of members.
+    pub unchecked_shard_count: u64,
+    /// Why a shard's repair has failed last.
     pub shard_error: Option<String>,
 }
 

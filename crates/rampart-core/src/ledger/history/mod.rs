@@ -96,9 +96,11 @@ impl History {
         }
     }
 
-    pub fn get_status(&self) -> StorageStatus {
+    pub fn get_status(&self, log: &Log) -> StorageStatus {
         StorageStatus {
             missing_shard_count: self.repair.count_missing_shards(),
+            unchecked_shard_count: (log.control.get_state())
+                .map_or(0, |state| self.repair.count_unchecked_shards(state)),
             shard_error: self.repair.error.clone(),
             ..self.pruner.get_status()
         }

@@ -51,6 +51,8 @@ struct Pass {
     required_seal: Option<Seal>,
     /// The shards up to this position are intact or in `defects`.
     checked_size: Position,
+    /// The number of segments up to `checked_size`.
+    checked_segment_count: u64,
     /// The entries after `checked_size` and up to this position have their bodies.
     entry_checked_size: Position,
     has_snapshot: bool,
@@ -108,6 +110,14 @@ impl ShardRepair {
 
     pub fn count_missing_shards(&self) -> u64 {
         self.defects[ShardDefect::Missing as usize].len() as u64
+    }
+
+    /// Returns the number of sealed segments whose shards the pass has yet to check.
+    pub fn count_unchecked_shards(&self, state: &ControlState) -> u64 {
+        if self.target_source.is_some() && self.pass.target.required_indexes.is_empty() {
+            return 0;
+        }
+        state.get_seals().get_sealed_segment_count().saturating_sub(self.pass.checked_segment_count)
     }
 
     pub fn has_verified_history(&self, stores: &HistoryStores, goal: &Goal) -> bool {
@@ -168,6 +178,7 @@ impl ShardRepair {
                         self.record_defect(&seal, defect);
                     }
                     self.pass.checked_size = seal.last_position;
+                    self.pass.checked_segment_count = seal.segment_index + 1;
                 }
             }
             Outcome::Scrubbed(seal, defect) => self.record_defect(&seal, defect),

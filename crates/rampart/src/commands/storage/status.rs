@@ -51,6 +51,7 @@ fn describe_storage(Status { storage, history, disk, .. }: &Status) -> String {
         ("pruning waits", storage.pruning_wait.map(|it| it.to_string())),
         ("pruning error", escape_error(&storage.pruning_error)),
         ("missing shards", Some(storage.missing_shard_count.to_string())),
+        ("unchecked shards", Some(storage.unchecked_shard_count.to_string())),
         ("shard error", escape_error(&storage.shard_error)),
     ];
     let lines = rows.into_iter().filter_map(|(name, value)| Some(format!("{name:<17}{}", value?)));
