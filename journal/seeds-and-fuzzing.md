@@ -34,7 +34,7 @@ Of the last row's runs, 3,097 had switches, 3,043 control events, 1,713 orders, 
 | 0054227 | A wiped server got no snapshot during a backlog of seals. It passes since `8e8f9738` |
 | 0051813 | [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md) |
 | 0020385, 0050917, 0051326, 0101618, 0101712, 0102783, 0105549, 0107851, 0108787, 0110422, 0113430, 0401579, 0404090, 0404713, 0415425, 0416776, 0418901, 0419988, 0421369, 0421373, 0422583, 0423968, 0426230, 0431257, 0432241, 1001332, 1006018, 1006486, 1021908, 1026463 | Seals miss the timeout: [seed-07](bugs/seed-07-seal-records-in-a-small-replay-window.md) or [seed-08](bugs/seed-08-one-seal-for-each-commit.md). They were classified by their backlog and their flooding liars, and not traced. 0426230 has no liar, and converges 48 s late |
-| 0206048, 0423091, 0423647, 1006308, 1017555 | The assignment stays incomplete for 200 s while commits continue. **Not traced.** All have a flooding liar, and the four that print it a backlog of seals. But that of 0423647 is only 49 segments |
+| 0206048, 0423091, 0423647, 1006308, 1017555 | The assignment stays incomplete for 200 s while commits continue. It waits for a backlog of seals: [seed-10](bugs/seed-10-handover-waits-for-a-backlog-of-seals.md), open |
 | 0022742, 0022958, 0050851, 0050962, 0051289, 0052133, 0053678 | The simulator's: orders gave the servers real keys, so random control events changed the members beyond what it models. Those changes now abort. 0050962 was not run again |
 | 0112419, 0200287 | The simulator's: an enacted order did not wake maintenance |
 | 0209600 | The simulator's: it wiped three of four members before any had restored its shards. The first guess was a loss of data in the product |

@@ -10,4 +10,4 @@ and learns only there of the orders that outdate its shards.
 
 **Test.** `sealing::seals_keep_up_with_segments_that_fill_faster_than_a_commit` has segments of 4 KiB, and is expected to fail. Its control has 32 KiB.
 
-**Perhaps related.** In [five seeds](../seeds-and-fuzzing.md#runs) with a flooding liar, the assignment of a change stays incomplete until the timeout. That was not traced, and has no test.
+**Related.** After an erasure, the backlog also delays the handover of a change of members: [seed-10](seed-10-handover-waits-for-a-backlog-of-seals.md).

@@ -8,10 +8,11 @@ use crate::sealing::{create_sealing_scenario, wait_for_seals};
 use crate::support::*;
 use rampart_storage::Disk;
 use rampart_testbed::byzantine::Behaviour;
-use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, run_scenario};
+use rampart_testbed::simulator::{CrashKind, MemberChanges, Scenario, Simulation, run_scenario};
 use rampart_types::api::DiskLimit;
 use rampart_types::{Committee, Entry, ErasureTarget, Position, ServerIndex};
 use rayon::prelude::*;
+use std::time::Duration;
 
 /// Returns a federation with two sealed segments, and an entry of the first that has a body.
 fn start_with_target(scenario: Scenario) -> TestResult<(Simulation, Entry, [ErasureTarget; 1])> {
@@ -272,4 +273,43 @@ fn an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event() {
     let name = find_copy(&[Behaviour::Replay]).unwrap();
     assert!(name.iter().all(|it| it.starts_with("wal-")), "regression of erase-04: {name:?}");
     assert!(name.is_none(), "known issue erase-04: {name:?} has the body");
+}
+
+/// Removes one of five members during a backlog of seals. Returns the number of segments that are
+/// sealed between the activation of that change and the completion of its assignment.
+fn count_seals_during_handover(reseals_segment: bool) -> TestResult<u64> {
+    let mut scenario = create_sealing_scenario(5).with_erasure_policy(0, 10);
+    scenario.member_changes = Some(MemberChanges::new(5));
+    (scenario.parameters.min_member_count, scenario.parameters.day_min_duration_ms) =
+        (Some(4), 3000);
+    scenario.load.events_per_second = 150.0;
+    let (mut simulation, _, targets) = start_with_target(scenario)?;
+    if reseals_segment {
+        simulation.submit_order(ServerIndex(0), &targets, 2);
+        simulation.run_until("a segment has a second seal", |it| {
+            let seals = it.get_checker().get_control_state().get_seals();
+            seals.get_seal_count() > seals.get_sealed_segment_count()
+        })?;
+    }
+    simulation.run_for(Duration::from_secs(15))?;
+    simulation.change_members(build_set(0..4));
+    simulation.run_until("the change is activated", |it| it.get_members().len() == 4)?;
+    let initial_sealed_count = simulation.get_sealed_count();
+    simulation.run_until("the assignment is complete", |it| {
+        it.get_checker().get_control_state().is_assignment_complete()
+    })?;
+    Ok(simulation.get_sealed_count() - initial_sealed_count)
+}
+
+#[test]
+#[should_panic(expected = "known issue seed-10")]
+fn an_earlier_erasure_does_not_delay_a_handover_during_a_backlog_of_seals() {
+    let [control_count, seal_count] =
+        [false, true].map(|it| count_seals_during_handover(it).unwrap());
+    assert!(control_count <= 10, "control: the handover lasts {control_count} seals");
+    assert!(seal_count <= 60, "regression of seed-10: the handover lasts {seal_count} seals");
+    assert!(
+        seal_count <= 10,
+        "known issue seed-10: the handover lasts {seal_count} seals, and {control_count} in the control"
+    );
 }
