@@ -177,3 +177,31 @@ Both runs of 1,000 servers failed checks: 8 with the new code and 11 with 0.3.0,
 
 Release 0.4.0 needs its figures at full size, which one machine cannot give: T1 for three minutes, T2, T5 with the right link rate, T18, T24 and a power loss of all hosts.
 The same 200 hosts show whether the bounded search for invalid shares and the changes for floods and followers work at 400 servers, and remeasure `reveal-to-one` and a flood under CUBIC.
+
+## Seventh result
+
+Commit `40ecc347`, on Zen 5 hosts. A third of them were sampled, or seven in the long runs: the median lost 5 to 16% of its CPU time, and the worst 36 to 62%. One run each; attacks lasted 20 s.
+
+| Run | p50, s | p99 | Receipt's p99 | Refused | Rounds a second | Cores a server |
+|---|---|---|---|---|---|---|
+| Peak, 180 s | 2.17 | 12.4 | 2.01 | 0.01% | 4.9 | 0.53 |
+| 5,000 events/s | 1.92 | 6.10 | 2.08 | 0 | 3.3 | 0.15 |
+| 133 crash | 3.50 | 7.37 | 7.23 | 7.1% | 3.3 | 0.63 |
+| 40 are replaced and 93 down, 80 s | 2.09 | 3.93 | 3.12 | 0.6% | | 0.66 |
+| `bad-shares` | 2.13 | 8.81 | 8.56 | 34% | 4.7 | 0.57 |
+| `flood,flood-forwards,bad-shares` | 6.17 | 11.6 | 11.2 | 28% | 2.2 | 0.55 |
+| `batch-for-quorum,delay-acks,flood-within-rules,request-large-batches` | 5.68 | 12.8 | 11.6 | 9.4% | 3.2 | 0.56 |
+| `flood-within-rules`, CUBIC | 4.30 | 9.08 | 6.50 | 6.3% | 3.5 | 0.64 |
+| `reveal-to-one` | 9.48 | Infinite | 28.5 | 37% | 1.6 | 0.35 |
+| 1,000 servers | 32.7 | 44.7 | 6.00 | 1.9% | 1.6 | 0.52 |
+| 1,000 servers, 333 crash | Infinite | Infinite | 29.2 | 57% | 1.0 | 0.49 |
+
+The last three runs failed 245, 5 and 30 checks. All listed ones are servers that were unreachable or behind at the end, or saved no event. The script stopped the generators 22 s after the load,
+which cut off `reveal-to-one`. After the power loss the only report was server 399, which the script started and did not verify. Every host's receipts held.
+
+- **The predictions for both fixes were wrong.** `bad-shares` now ends after 12 s with normal latency, but refuses most events for 8 s of those.
+  The flood with partial batches is no better than in the sixth result. The hosts differ, so neither change's own gain at this size is known.
+- `reveal-to-one` and the crash are much worse than the figures of earlier releases, which came from other hosts. **A regression is not excluded.** Both should run beside 0.3.0 on the same hosts.
+  Servers are mostly idle under `reveal-to-one`, so CPU time is not its cause.
+- With 200 Mbit/s for each of 1,000 servers, refusals are 1.9% instead of 45%. The hosts were also faster.
+- The first replacement of members at this size worked: 33 s from the proposal to the switch, and no failed check.

@@ -26,6 +26,8 @@ All used `simulate --seeds RANGE` without other options. A run ended when the ne
 | `ccd2ff66`, before its last rebase | 4000400000 | 34,684 | 16 |
 | `40ecc347` | 4001000000 | 29,092 | 8 |
 
+A further 2,900 seeds of that range passed, and five stalled: 1028935, 1030437, 1030822 and 1032916 at a seal, and 1030625 at the removal of an erased body. They are not traced.
+
 Of the last row's runs, 3,097 had switches, 3,043 control events, 1,713 orders, 1,536 version proposals, 1,138 small segments, 638 pruning, 583 member changes, 498 resumes and 478 followers.
 
 | Failed seeds, without the leading 400 | Cause |
