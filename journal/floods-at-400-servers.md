@@ -139,7 +139,7 @@ Commit `cfe03440`, on hosts that all have IFMA. The median host lost 3% of its C
 
 - Two of the three attacks pass. **The hosts explain most of the difference from the fourth result:** the same flood and code refused 35% there and 0.09% here.
   The later changes together lowered that flood's p99.9 from 6.6 to 4.2 s. Nothing here shows that they suffice beside a very slow host.
-- The third attack slows the rounds to 1.9 a second while the servers take only 0.54 core, so CPU time is not its cause. It passes on 31 processes. Its three behaviours have not run separately at this size.
+- The third attack slows the rounds to 1.9 a second while the servers take only 0.54 core, so CPU time is not its cause. In 12 s one server sent 175,000 vertices in 77 MB, and the median server 3,400: [K23](bugs/K23-reveal-to-one.md)'s fetch from one holder. It passes on 31 processes. Its three behaviours have not run separately at this size.
 - Less verification saved 0.04 core and cost no latency, against a prediction of 0.1 to 0.2 s. That run was the fifth on its hosts and the other the first, and neither had liars, so the default stays.
 - After this run, the rule for longer rounds stopped counting the `f` batches that liars can delay themselves. On a saturated machine, `partial-batches.toml` had refused events in 6 of 20 runs with the first rule,
   in 1 of 20 with the second, and in 2 of 28 without either. The second rule has not run at 400 servers.
@@ -202,6 +202,6 @@ which cut off `reveal-to-one`. After the power loss the only report was server 3
 - **The predictions for both fixes were wrong.** `bad-shares` now ends after 12 s with normal latency, but refuses most events for 8 s of those.
   The flood with partial batches is no better than in the sixth result. The hosts differ, so neither change's own gain at this size is known.
 - `reveal-to-one` and the crash are much worse than the figures of earlier releases, which came from other hosts. **A regression is not excluded.** Both should run beside 0.3.0 on the same hosts.
-  Servers are mostly idle under `reveal-to-one`, so CPU time is not its cause.
+  Servers are mostly idle under `reveal-to-one`, so CPU time is not its cause. In 12 s one server sent 175,000 vertices in 77 MB, and the median server 3,400: [K23](bugs/K23-reveal-to-one.md)'s fetch from one holder.
 - With 200 Mbit/s for each of 1,000 servers, refusals are 1.9% instead of 45%. The hosts were also faster.
 - The first replacement of members at this size worked: 33 s from the proposal to the switch, and no failed check.

@@ -1,6 +1,6 @@
 # K23: `reveal-to-one` makes every round wait for a fetch from one server
 
-Partly fixed, and not measured again on 400 real servers. Found by the project's own benchmarks of them, which a model ran, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
+Partly fixed. On 400 real servers, 0.3.0 had a p99 of 3.1 s in one run, and [0.4.0 fails](../floods-at-400-servers.md#seventh-result) on other hosts. Found by the project's own benchmarks of them, which a model ran, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
 
 **Cause.** The victim has a quorum with the hidden vertices before its peers have fetched the previous ones. Its wait for the honest vertices ended an interval after the last arrival, and the fetch takes longer.
 So it referenced the next hidden round, and the cycle sustained itself. [The redesign's journal](../wide-area-redesign.md#the-second-series) lists the suspects for the regression, which was not bisected.
