@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Rampart HTTP API
-  version: "0.4.0"
+  version: "0.5.0"
   description: >
     api.md explains the behaviour and limits, and formats.md defines the signed bytes and the binary
     media types. Every reply, except to invalid HTTP/2, has the headers Rampart-Position, Rampart-Day

@@ -5,7 +5,7 @@
 use super::consensus_message::ConsensusMessage;
 use super::ledger_message::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::{ServerSet, Vertex};
+use rampart_types::{MIN_PROTOCOL_VERSION, ServerSet, Vertex};
 
 /// The expected sizes at 1,000 servers of a vertex, of a twin with many edge groups, and of a vertex
 /// with the digests of its parents.
@@ -107,6 +107,12 @@ impl Message {
             Self::Consensus(message) => Some(message.get_untagged()),
             Self::Ledger(_) | Self::Refusal(_) => None,
         }
+    }
+
+    /// Returns the first protocol version that has the message. A link whose peer lacks that version
+    /// drops the message (M12).
+    pub fn get_protocol_version(&self) -> u32 {
+        MIN_PROTOCOL_VERSION
     }
 
     /// Returns the name of the innermost variant, for metrics.

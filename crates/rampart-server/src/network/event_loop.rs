@@ -9,7 +9,7 @@ use crate::read_clock;
 use mio::{Events, Interest, Poll, Token};
 use rampart_core::link::{PeerDirectory, ReadLimiter, Turn, UplinkScheduler};
 use rampart_core::{LinkEvent, Timestamp};
-use rampart_types::{MAX_SERVER_COUNT, ServerIndex, ServerSet};
+use rampart_types::{MAX_SERVER_COUNT, MIN_PROTOCOL_VERSION, ServerIndex, ServerSet};
 use rand::SeedableRng;
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -184,9 +184,16 @@ impl EventLoop {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Send { recipients, messages, reply_bytes } => {
+            Command::Send { recipients, messages, reply_bytes, protocol_version } => {
                 // A machine can learn of a new peer first.
-                let recipients = recipients & ServerSet::from_prefix(self.links.len());
+                let mut recipients = recipients & ServerSet::from_prefix(self.links.len());
+                if protocol_version > MIN_PROTOCOL_VERSION {
+                    let is_supported = |peer: &ServerIndex| {
+                        let link = self.links[peer.as_usize()].as_ref();
+                        link.is_some_and(|it| it.protocol_version >= protocol_version)
+                    };
+                    recipients = recipients.iter().filter(is_supported).collect();
+                }
                 self.context.limiter.expect_replies(recipients, reply_bytes);
                 let LinkContext { uplink, counters, now, .. } = &mut self.context;
                 let dropped_count = uplink.push_messages(*now, recipients, &messages);

@@ -96,6 +96,8 @@ pub(super) struct Connection {
     pub peer: ServerIndex,
     pub identity_key: IdentityKey,
     pub rank: ConnectionRank,
+    /// The peer's highest protocol version.
+    pub protocol_version: u32,
     /// The peer expects a write at least this often.
     pub keepalive_interval: Duration,
     pub socket: std::net::TcpStream,
@@ -173,7 +175,7 @@ impl Identity {
         if peer_id == self.own_id || dialled_peer.is_some_and(|expected| expected != peer) {
             return Err(HandshakeError::UnexpectedPeer(peer));
         }
-        let (own_hello, hello) = self.exchange_hellos(&mut stream, peer).await?;
+        let (own_hello, protocol_version, hello) = self.exchange_hellos(&mut stream, peer).await?;
         let (socket, tls) = match stream {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
@@ -188,6 +190,7 @@ impl Identity {
         Ok(Connection {
             peer,
             identity_key,
+            protocol_version,
             rank: ConnectionRank {
                 peer_incarnation: hello.incarnation,
                 sequence_number: lower_hello.sequence_number,
@@ -198,12 +201,12 @@ impl Identity {
         })
     }
 
-    /// Returns this server's hello and that of `peer`.
+    /// Returns this server's hello, and the highest protocol version and the hello of `peer`.
     async fn exchange_hellos(
         &self,
         stream: &mut TlsStream<TcpStream>,
         peer: ServerIndex,
-    ) -> Result<(Hello, Hello), HandshakeError> {
+    ) -> Result<(Hello, u32, Hello), HandshakeError> {
         let own_hello = Hello {
             lowest_version: MIN_PROTOCOL_VERSION,
             federation_id: self.federation.id,
@@ -237,6 +240,6 @@ impl Identity {
         if hello.replaced_incarnation == self.incarnation {
             self.peers.record_duplicate_report(peer, self.duplicate_report_duration);
         }
-        Ok((own_hello, hello))
+        Ok((own_hello, version, hello))
     }
 }

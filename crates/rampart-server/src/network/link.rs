@@ -115,6 +115,8 @@ impl Write for SocketWriter<'_> {
 /// One peer's connection.
 pub(super) struct Link {
     pub rank: ConnectionRank,
+    /// The peer's highest protocol version.
+    pub protocol_version: u32,
     /// The key with which the peer has authenticated.
     pub identity_key: rampart_types::IdentityKey,
     pub socket: mio::net::TcpStream,
@@ -148,12 +150,13 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(connection: Connection, settings: &LinkSettings) -> Self {
-        let Connection { peer, rank, identity_key, keepalive_interval, socket, mut tls } =
+        let Connection { peer, rank, identity_key, keepalive_interval, socket, mut tls, .. } =
             connection;
         tls.set_buffer_limit(None);
         Self {
             rank,
             identity_key,
+            protocol_version: connection.protocol_version,
             socket: mio::net::TcpStream::from_std(socket),
             is_readable: true,
             is_read_closed: false,

@@ -65,6 +65,8 @@ enum Command {
         messages: Vec<OutgoingMessage<SharedMessage>>,
         /// The expected size of each recipient's replies.
         reply_bytes: ReplyBytes,
+        /// The protocol version that a recipient must implement.
+        protocol_version: u32,
     },
     CompleteAnswers(ServerSet),
     AddLink {
@@ -122,16 +124,19 @@ impl Network {
         envelopes: impl IntoIterator<Item = Envelope>,
         answered_peers: ServerSet,
     ) {
-        let build_command = |envelope: Envelope| Command::Send {
-            recipients: envelope.recipients,
-            messages: envelope
-                .messages
-                .iter()
-                .map(|it| encode_message(it, envelope.get_class(it)))
-                .collect(),
-            reply_bytes: envelope.estimate_reply_bytes(),
-        };
-        let mut commands: Vec<_> = envelopes.into_iter().map(build_command).collect();
+        let mut commands = Vec::new();
+        for envelope in envelopes {
+            let mut reply_bytes = envelope.estimate_reply_bytes();
+            let runs = (envelope.messages).chunk_by(|first, second| {
+                first.get_protocol_version() == second.get_protocol_version()
+            });
+            commands.extend(runs.map(|run| Command::Send {
+                recipients: envelope.recipients,
+                messages: run.iter().map(|it| encode_message(it, envelope.get_class(it))).collect(),
+                reply_bytes: std::mem::take(&mut reply_bytes),
+                protocol_version: run[0].get_protocol_version(),
+            }));
+        }
         commands.extend(
             (!answered_peers.is_empty()).then_some(Command::CompleteAnswers(answered_peers)),
         );

@@ -23,7 +23,7 @@ pub const GENESIS_PROTOCOL_VERSION: u32 = 8;
 /// The lowest protocol version in which this release has links (M12).
 pub const MIN_PROTOCOL_VERSION: u32 = 8;
 /// The highest protocol version of a configuration that this release runs.
-pub const MAX_PROTOCOL_VERSION: u32 = 8;
+pub const MAX_PROTOCOL_VERSION: u32 = 9;
 /// The name of [`crate::Parameters::min_member_count`], which every configuration sets.
 pub const MIN_MEMBER_COUNT_NAME: &str = "min_member_count";
 
