@@ -805,7 +805,7 @@ components:
         submit_latency_ms: { $ref: "#/components/schemas/LatencyQuantiles" }
         membership:
           type: object
-          description: The absences, versions and proposals. `absent_member_count` and `fault_margin` are null unless the server is a member.
+          description: The absences, versions and proposals. `absent_member_count` and `fault_margin` are null unless the server is a member whose state is `current` or `no_quorum`.
           properties:
             max_faulty_count: { $ref: "#/components/schemas/Count" }
             absent_member_count: { type: [integer, "null"] }

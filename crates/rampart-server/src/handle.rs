@@ -41,6 +41,8 @@ pub struct ServedHead {
     pub own_vertex_created_at: Option<Timestamp>,
     /// When this process last served a commit.
     pub served_at: Option<Timestamp>,
+    /// The control state at `certificate`, if this process has served a block since restoring it.
+    control_state: Option<Arc<ControlState>>,
 }
 
 /// The batches of a commit that this server has ordered, with the events that take no position.
@@ -59,6 +61,8 @@ pub struct ServerView {
     /// The served log holds everything that was saved this long ago. `None` before the first
     /// proof of freshness (R5, Z5).
     pub staleness: Option<Duration>,
+    /// The control state at `label.committed_position`. `None` until the start has restored it.
+    pub control_state: Option<Arc<ControlState>>,
 }
 
 /// The state that the threads of one server share.
@@ -78,13 +82,14 @@ pub(crate) struct SharedState {
     pub consensus_status: Mutex<Arc<ConsensusStatus>>,
     pub ledger_status: Mutex<Arc<LedgerStatus>>,
     pub health: Health,
-    pub member_report: Mutex<Arc<crate::api::MemberReport>>,
-    control_state: Mutex<Option<Arc<ControlState>>>,
+    /// `None` until the control state is restored.
+    pub member_report: watch::Sender<Option<Arc<crate::api::MemberReport>>>,
+    pub control_state: watch::Sender<Option<Arc<ControlState>>>,
     chain: Mutex<Arc<ConfigurationChain>>,
     /// The later one of those of `control_state` and `chain`, with this server's index in it.
     configuration: Mutex<(Arc<Configuration>, Option<rampart_types::ServerIndex>)>,
     /// Those of the configuration of `control_state`.
-    parameters: Mutex<Parameters>,
+    parameters: Mutex<Option<Parameters>>,
     /// Notified when consensus has started the DAG of another configuration.
     pub dag_replaced: Notify,
     head: watch::Sender<ServedHead>,
@@ -125,8 +130,8 @@ impl ServerHandle {
                 consensus_status: Mutex::default(),
                 ledger_status: Mutex::default(),
                 health,
-                member_report: Mutex::default(),
-                control_state: Mutex::default(),
+                member_report: watch::Sender::default(),
+                control_state: watch::Sender::default(),
                 chain: Mutex::new(
                     ConfigurationChain::new(
                         context.federation.configuration.clone(),
@@ -139,7 +144,7 @@ impl ServerHandle {
                     context.is_member().then_some(context.own_index),
                 )),
                 keyring,
-                parameters: Mutex::new(context.federation.parameters.clone()),
+                parameters: Mutex::default(),
                 dag_replaced: Notify::new(),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
@@ -183,8 +188,8 @@ impl ServerHandle {
         &self.0.context.federation
     }
 
-    /// Returns the parameters of the active configuration.
-    pub fn get_parameters(&self) -> Parameters {
+    /// Returns the parameters of the active configuration, or `None` until the start has restored them.
+    pub fn get_parameters(&self) -> Option<Parameters> {
         self.0.parameters.lock().clone()
     }
 
@@ -220,11 +225,30 @@ impl ServerHandle {
         self.get_view().label
     }
 
+    /// Returns the restored control state if `certificate`, which ends the stored log, covers it.
+    fn find_restored_state(
+        &self,
+        certificate: Option<&CommitCertificate>,
+    ) -> Option<Arc<ControlState>> {
+        let (state, head) = (self.get_control_state()?, self.0.log_reader.get_head());
+        let is_covered = match (head, certificate) {
+            (Some(head), Some(certificate)) => {
+                head.certificate.checkpoint == certificate.checkpoint
+                    && state.is_certified_by(&head)
+            }
+            (head, _) => head.is_none(),
+        };
+        is_covered.then_some(state)
+    }
+
     /// Returns the current label with its certificate and staleness.
     pub fn get_view(&self) -> ServerView {
         // The head is read second, so that it includes the log to which `confirmed_at` refers.
         let confirmed_at = self.0.consensus_status.lock().confirmed_at;
-        let ServedHead { certificate, own_vertex_created_at, .. } = self.0.head.borrow().clone();
+        let ServedHead { certificate, own_vertex_created_at, control_state, .. } =
+            self.0.head.borrow().clone();
+        let control_state =
+            control_state.or_else(|| self.find_restored_state(certificate.as_deref()));
         let staleness =
             own_vertex_created_at.max(confirmed_at).map(|time| read_clock().saturating_sub(time));
         let peers = self.count_peers();
@@ -234,6 +258,7 @@ impl ServerHandle {
             ServerState::NoQuorum
         } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound())
             && !self.may_lack_batches(certificate.as_deref())
+            && self.0.control_state.borrow().is_some()
         {
             ServerState::Current
         } else {
@@ -243,7 +268,12 @@ impl ServerHandle {
             .as_ref()
             .map(|certificate| (certificate.checkpoint.log_size, certificate.checkpoint.day))
             .unwrap_or_default();
-        ServerView { label: Label { committed_position, day, state }, certificate, staleness }
+        ServerView {
+            label: Label { committed_position, day, state },
+            certificate,
+            staleness,
+            control_state,
+        }
     }
 
     /// Returns whether a commit after `certificate` can still order a batch that this server has
@@ -330,13 +360,13 @@ impl ServerHandle {
     /// Returns the certified control state, which is at least as new as the label. It is `None`
     /// until the ledger has restored it after the start.
     pub fn get_control_state(&self) -> Option<Arc<ControlState>> {
-        self.0.control_state.lock().clone()
+        self.0.control_state.borrow().clone()
     }
 
     /// Makes `state` visible to the API.
     pub(crate) fn publish_control_state(&self, state: Arc<ControlState>) {
-        *self.0.parameters.lock() = state.build_parameters();
-        *self.0.control_state.lock() = Some(state);
+        *self.0.parameters.lock() = Some(state.build_parameters());
+        self.0.control_state.send_replace(Some(state));
         self.update_configuration();
     }
 
@@ -365,6 +395,7 @@ impl ServerHandle {
         self.0.head.send_modify(|head| {
             head.certificate = Some(Arc::new(served.block.state.certificate.clone()));
             head.served_at = Some(read_clock());
+            head.control_state = served.control_state;
             head.own_vertex_created_at =
                 head.own_vertex_created_at.max(served.own_vertex_created_at);
         });

@@ -101,6 +101,8 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
         ),
     ];
     assert_eq!(codes, [Some(ErrorCode::HistoryPruned); 2]);
+    let error = submit_event(event).err().unwrap();
+    assert!(format!("{error:?}").contains("first_indexed_position: Some("), "{error:?}");
     assert_eq!(probe.fetch_http_status("/v1/entries?from=1"), 200);
     // A body above the limit may have been saved under an earlier limit, in the missing entries.
     let expiry_position =

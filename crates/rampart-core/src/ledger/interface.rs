@@ -117,6 +117,8 @@ pub struct ServedBlock {
     /// When this process created its latest vertex in the block's history (R5). `None` for a
     /// downloaded block.
     pub own_vertex_created_at: Option<Timestamp>,
+    /// The state after the block's last entry, unless the start has not restored it yet.
+    pub control_state: Option<Arc<super::control::ControlState>>,
 }
 
 /// The progress of the current day (D3).

@@ -518,7 +518,8 @@ impl Log {
             let spans = self.span_collectors[0].add_entries(self.spans, &block.entries);
             self.unstored_spans.extend(spans);
         }
-        self.unsynced_blocks.push(ServedBlock { block: Arc::new(block), own_vertex_created_at });
+        let (block, control_state) = (Arc::new(block), self.control.get_state().cloned());
+        self.unsynced_blocks.push(ServedBlock { block, own_vertex_created_at, control_state });
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 mod members;
 
 use super::chain::ChainFetcher;
+use super::control::read_control_state;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
 use super::evidence::EvidenceTracker;
@@ -523,6 +524,10 @@ impl Ledger {
             proof.is_some() && matches!(output, LedgerOutput::Job(_) | LedgerOutput::Served(_))
         });
         outputs.insert(0, LedgerOutput::Halted(reason));
+        // The stored log is still served, with its parameters and its policy on bodies.
+        let read_state = || read_control_state(&self.context.federation, &*self.log.store).ok();
+        let control_state = self.log.control.get_state().cloned().or_else(read_state);
+        outputs.splice(..0, control_state.map(LedgerOutput::Control));
         let Some(proof) = proof else {
             self.is_halted = true;
             return;

@@ -181,6 +181,9 @@ fn check_events(
             if handle.get_config().api_refused_accounts.contains(&event.get_header().account) {
                 return build_refusal(ErrorCode::AccountRefused);
             }
+            let Some(parameters) = &parameters else {
+                return build_refusal(ErrorCode::Unavailable);
+            };
             // The limit is no final answer while the event may be saved in entries that are not stored.
             if event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
                 && matches!(handle.get_log_reader().find_event(&event), Err(StoreError::Pruned(_)))
@@ -297,6 +300,7 @@ fn register_events(
             if is_new && admission == Admission::Unavailable {
                 waiter.notify(Outcome::Refused(ErrorCode::Unavailable));
             } else if is_new
+                && let Some(parameters) = &parameters
                 && event.get_body_length() > parameters.get_max_body_bytes(event.get_kind())
             {
                 waiter.notify(Outcome::Refused(ErrorCode::TooLarge));

@@ -1,6 +1,5 @@
 //! `GET /v1/erasures` and `/v1/proofs/orders` (E2, E4).
 
-use super::membership::get_control_state;
 use super::reply::ApiResult;
 use super::request::{self, Request};
 use super::{Api, read_pool::LOOKUP_COST, snapshot::Snapshot};
@@ -12,7 +11,8 @@ use serde::Deserialize;
 use std::sync::Arc;
 
 pub(super) async fn get_erasures(api: &Arc<Api>, request: &Request) -> ApiResult {
-    let (snapshot, state) = (Snapshot::capture(&api.handle), get_control_state(api)?);
+    let snapshot = Snapshot::capture(&api.handle);
+    let state = snapshot.get_control_state()?;
     let build_reply = move |log: &LogReader| {
         let orders = state.get_orders();
         Ok(snapshot.build_json(ErasuresReply {
@@ -39,8 +39,8 @@ pub(super) async fn get_order_proofs(api: &Arc<Api>, request: &Request) -> ApiRe
     let OrderParameters { from, to } = request.head.parse_query()?;
     let to = request::check_position("to", to.unwrap_or(from.max(1)))?;
     let from = Position(request::check_range("from", from, 1..=to.0)?);
-    let (snapshot, policy) =
-        (Snapshot::capture(&api.handle), get_control_state(api)?.get_body_policy());
+    let snapshot = Snapshot::capture(&api.handle);
+    let policy = snapshot.get_control_state()?.get_body_policy();
     let build_reply = move |log: &LogReader| {
         let (positions, last_position) = policy.select_orders(from..=to);
         let proofs =

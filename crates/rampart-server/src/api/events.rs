@@ -182,7 +182,8 @@ async fn reply_in_json(
     };
     let build_refusal = |code, message| {
         api.metrics.count_refusals(code, 1);
-        reply::build_error(label, ErrorReply { id: Some(id), ..ErrorReply::new(code, message) })
+        let error = ErrorReply { id: Some(id), ..ErrorReply::new(code, message) };
+        reply::build_error(label, api.add_first_position(error))
     };
     match outcome {
         Some((
@@ -245,7 +246,8 @@ fn describe_refusal(api: &Api, label: Label, event: &Event, code: ErrorCode) -> 
         }
         ErrorCode::TooLarge => {
             let (length, kind) = (event.get_body_length(), event.get_kind());
-            let limit = api.handle.get_parameters().get_max_body_bytes(kind);
+            let parameters = api.handle.get_parameters().expect("they have refused the event");
+            let limit = parameters.get_max_body_bytes(kind);
             format!("event body has {length} bytes; max_body_bytes.{kind} is {limit}")
         }
         ErrorCode::Unavailable => status::describe_state(api, label.state),
@@ -479,6 +481,10 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
         let first_position = log.get_first_position();
         Ok(match log.find_entry_with_proof(&id, snapshot.position)? {
             Some((entry, proof)) => {
+                // Only the control state explains a stub.
+                if let (true, Err(error)) = (entry.is_stub(), snapshot.get_control_state()) {
+                    return Ok(reply::build_error(snapshot.get_label(), error));
+                }
                 let order = super::erasures::explain_stub(log, &policy, &entry, snapshot.position)?;
                 // Without its order, a client cannot tell an erased body from a withheld one.
                 let is_withheld = match policy.classify_body(&entry) {

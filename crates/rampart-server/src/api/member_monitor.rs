@@ -7,7 +7,7 @@ use rampart_core::ledger::control::{
 };
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::api::{MembershipStatus, ServerState};
-use rampart_types::{MAX_PROTOCOL_VERSION, MemberId, Record, ServerSet};
+use rampart_types::{ConfigurationNumber, MAX_PROTOCOL_VERSION, MemberId, Record, ServerSet};
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 /// The file in `data/` that holds the [`Observations`]. Without it they start at zero.
@@ -19,12 +19,49 @@ const STORE_INTERVAL_FACTOR: u32 = 12;
 /// The result of the latest sample.
 #[derive(Default)]
 pub(crate) struct MemberReport {
+    /// Lacks the counts that depend on the links.
     pub status: MembershipStatus,
+    /// The configuration to which the sets refer, if this server is one of its members.
+    configuration_number: Option<ConfigurationNumber>,
     /// The members without a vertex for at least a freshness bound.
     pub absent_ms: BTreeMap<MemberId, u64>,
-    /// Those members, and the excluded ones.
-    pub failed_members: ServerSet,
+    /// The keys of `absent_ms`.
+    absent_members: ServerSet,
+    /// The members whose vertices arrive, if need be through other peers.
+    active_members: ServerSet,
+    excluded_members: ServerSet,
     pub policy_vote: Option<Record>,
+}
+
+impl MemberReport {
+    /// Returns the members that have sent no vertex for a freshness bound, or that have neither a
+    /// link nor a new vertex. Only a member that is `current` or lacks links can tell.
+    fn find_absent_members(&self, handle: &ServerHandle) -> Option<ServerSet> {
+        self.configuration_number.filter(|it| *it == handle.get_configuration().number)?;
+        let peers = handle.list_peers().into_iter();
+        let unlinked: ServerSet = peers.filter(|it| !it.is_connected).map(|it| it.index).collect();
+        match handle.get_label().state {
+            ServerState::Current => Some(self.absent_members | (unlinked - self.active_members)),
+            ServerState::NoQuorum => Some(self.absent_members | unlinked),
+            ServerState::CatchingUp | ServerState::Halted => None,
+        }
+    }
+
+    /// Returns the members that are known to be absent or excluded.
+    pub fn find_failed_members(&self, handle: &ServerHandle) -> ServerSet {
+        self.find_absent_members(handle).unwrap_or(self.absent_members) | self.excluded_members
+    }
+
+    /// Returns the status with the present counts of absent and failed members.
+    pub fn build_status(&self, handle: &ServerHandle) -> MembershipStatus {
+        let absent = self.find_absent_members(handle);
+        let failed_count = absent.map(|absent| (absent | self.excluded_members).len());
+        MembershipStatus {
+            absent_member_count: absent.map(|it| it.len()),
+            fault_margin: failed_count.map(|it| self.status.max_faulty_count as i64 - it as i64),
+            ..self.status.clone()
+        }
+    }
 }
 
 /// Publishes a [`MemberReport`] regularly, forever.
@@ -34,6 +71,7 @@ pub(super) async fn monitor_members(handle: &ServerHandle, home: &Home) {
     let path = home.get_data_directory().join(OBSERVATIONS_FILE_NAME);
     let (mut stored, mut stored_at) = (read_observations(path.clone()).await, read_clock());
     let mut observer = MemberObserver::new(stored.clone(), bound);
+    let _ = handle.0.control_state.subscribe().wait_for(Option::is_some).await;
     loop {
         if let Some(state) = handle.get_control_state() {
             let (consensus, own_index) = (handle.get_consensus_status(), handle.get_member_index());
@@ -51,8 +89,9 @@ pub(super) async fn monitor_members(handle: &ServerHandle, home: &Home) {
                 (stored, stored_at) = (observations.clone(), read_clock());
                 write_observations(path.clone(), &stored);
             }
-            *handle.0.member_report.lock() =
-                Arc::new(build_report(handle, &state, &policy, observations));
+            let active_members = observer.get_active_members();
+            let report = build_report(handle, &state, &policy, observations, active_members);
+            handle.0.member_report.send_replace(Some(Arc::new(report)));
         }
         tokio::time::sleep((bound / SAMPLES_PER_FRESHNESS_BOUND).min(Duration::from_secs(1))).await;
     }
@@ -63,6 +102,7 @@ fn build_report(
     state: &ControlState,
     policy: &VotePolicy,
     observations: Observations,
+    active_members: ServerSet,
 ) -> MemberReport {
     let (configuration, consensus) = (state.get_configuration(), handle.get_consensus_status());
     let own = handle.get_member_id().and_then(|id| Some((id, configuration.find_member(&id)?)));
@@ -73,13 +113,12 @@ fn build_report(
         consensus.configuration_number == configuration.number
             && it.excluded_until > consensus.round
     });
-    let failed_members = absent | excluded.map(|it| it.author).collect();
     let max_faulty_count = configuration.get_committee().get_max_faulty();
     let proposals = state.get_proposals().values();
     let status = MembershipStatus {
         max_faulty_count,
-        absent_member_count: own.map(|_| absent.len()),
-        fault_margin: own.map(|_| max_faulty_count as i64 - failed_members.len() as i64),
+        absent_member_count: None,
+        fault_margin: None,
         protocol_version: configuration.protocol_version,
         highest_version: MAX_PROTOCOL_VERSION,
         upgraded_member_count: state
@@ -92,7 +131,15 @@ fn build_report(
         waiting_reason: find_waiting_reason(state),
     };
     let policy_vote = own.and_then(|(id, _)| policy.select_next_vote(state, &id, &observations));
-    MemberReport { status, absent_ms, failed_members, policy_vote }
+    MemberReport {
+        status,
+        configuration_number: own.map(|_| configuration.number),
+        absent_ms,
+        absent_members: absent,
+        active_members,
+        excluded_members: excluded.map(|it| it.author).collect(),
+        policy_vote,
+    }
 }
 
 async fn read_observations(path: PathBuf) -> Observations {

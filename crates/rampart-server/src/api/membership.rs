@@ -1,14 +1,14 @@
 //! `GET /v1/configurations`, `/v1/members` and `/v1/proposals`.
 
-use super::reply::{self, ApiResult};
+use super::reply::ApiResult;
 use super::request::Request;
+use super::snapshot::Snapshot;
 use super::{Api, MemberReport};
-use http::StatusCode;
 use rampart_core::ledger::control::{self, ControlState, Progress, Proposal, Stage};
 use rampart_storage::LogReader;
 use rampart_types::api::{
-    ChangeStatus, ConfigurationsReply, ErrorCode, ErrorReply, MemberStatus, MembersReply,
-    ProgressStatus, ProposalStatus, ProposalsReply, RequestStatus, StageName,
+    ChangeStatus, ConfigurationsReply, MemberStatus, MembersReply, ProgressStatus, ProposalStatus,
+    ProposalsReply, RequestStatus, StageName,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{Action, ConfigurationNumber, EventId, MemberId, ServerSet, encode};
@@ -27,11 +27,10 @@ struct ChainParameters {
 
 pub(super) async fn get_configurations(api: &Arc<Api>, request: &Request) -> ApiResult {
     let ChainParameters { after } = request.head.parse_query()?;
-    let (label, state) = (api.handle.get_label(), get_control_state(api)?);
+    let snapshot = Snapshot::capture(&api.handle);
+    let state = snapshot.get_control_state()?;
     let read_page = move |log: &LogReader| {
-        // The control state can be ahead of the durable log.
-        let (changes, log_size) = (state.get_activated_changes(), log.get_log_size());
-        let changes = &changes[..changes.partition_point(|it| it.final_time.position <= log_size)];
+        let changes = state.get_activated_changes();
         let mut configuration_number = ConfigurationNumber(changes.len() as u32);
         let (mut configurations, mut byte_count) = (Vec::new(), 0);
         for activated in changes.iter().skip(after.0 as usize) {
@@ -47,14 +46,9 @@ pub(super) async fn get_configurations(api: &Arc<Api>, request: &Request) -> Api
             }
         }
         let reply = ConfigurationsReply { configuration_number, configurations };
-        Ok(reply::build_json(label, StatusCode::OK, &reply))
+        Ok(snapshot.build_json(&reply))
     };
     api.read_log(&request.lease, read_page).await
-}
-
-pub(super) fn get_control_state(api: &Api) -> Result<Arc<ControlState>, ErrorReply> {
-    let message = "this server is reading the control state from its log";
-    api.handle.get_control_state().ok_or_else(|| ErrorReply::new(ErrorCode::Unavailable, message))
 }
 
 pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {
@@ -68,15 +62,15 @@ pub(super) async fn get_proposals(api: &Arc<Api>, request: &Request) -> ApiResul
     describe_state(api, request, describe_proposals).await
 }
 
-/// Encodes the result of `describe` on a pool thread. The state is at least as new as the label.
+/// Encodes the result of `describe` on a pool thread. The state is that at the label.
 async fn describe_state<T: Serialize>(
     api: &Arc<Api>,
     request: &Request,
     describe: impl FnOnce(&ControlState) -> T + Send + 'static,
 ) -> ApiResult {
-    let label = api.handle.get_label();
-    let state = get_control_state(api)?;
-    let build_reply = move || reply::build_json(label, StatusCode::OK, describe(&state));
+    let snapshot = Snapshot::capture(&api.handle);
+    let state = snapshot.get_control_state()?;
+    let build_reply = move || snapshot.build_json(describe(&state));
     api.read_log(&request.lease, move |_| Ok(build_reply())).await
 }
 

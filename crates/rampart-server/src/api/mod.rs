@@ -33,6 +33,7 @@ mod shares;
 mod signature_check;
 mod slot_map;
 mod snapshot;
+mod startup;
 mod status;
 mod stream;
 mod stripes;
@@ -85,6 +86,7 @@ struct Api {
     refusal_pool: Arc<WorkerPool>,
     /// The thread limit of the server's workers, which check signatures.
     worker_count: usize,
+    started_at: tokio::time::Instant,
 }
 
 /// A proof needs at most two pruned stripes, and pruning may overtake a read meanwhile.
@@ -121,6 +123,7 @@ pub async fn serve(
         read_pools: read_pool::ReadPools::new(worker_count)?,
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
 
+        started_at: tokio::time::Instant::now(),
         worker_count,
         limits,
         handle,
@@ -202,6 +205,15 @@ impl Api {
             }
         }
         Err(convert_store_error(StoreError::Pruned(log.get_first_position())))
+    }
+
+    /// Gives every `history_pruned` its `first_indexed_position`.
+    fn add_first_position(&self, mut error: ErrorReply) -> ErrorReply {
+        if error.code == ErrorCode::HistoryPruned {
+            let log = self.handle.get_log_reader();
+            error.first_indexed_position.get_or_insert_with(|| log.get_first_position());
+        }
+        error
     }
 }
 

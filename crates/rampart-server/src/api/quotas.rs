@@ -109,7 +109,7 @@ impl AccountAge {
         events: impl Iterator<Item = &'a Event>,
         day: Day,
     ) -> Vec<Self> {
-        let min_age = handle.get_parameters().post_min_age.max(1);
+        let min_age = handle.get_parameters().map_or(1, |it| it.post_min_age.max(1));
         let authors: Vec<_> = events.map(|event| event.get_header().account).collect();
         let classify_day = |registration_day: Option<i64>| match registration_day {
             Some(first_day) if i64::from(day.0) - first_day >= min_age.into() => Self::Aged,

@@ -57,7 +57,7 @@ pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> Ap
     if let Some(response) = check_served(&snapshot, "position or log_size", log_size) {
         return Ok(response);
     }
-    let policy = api.handle.get_body_policy();
+    let (policy, state) = (api.handle.get_body_policy(), snapshot.get_control_state());
     let read_proof = move |log: &LogReader| {
         let (proof, entry) =
             (log.prove_inclusion(position, log_size)?, read_served_entry(log, position)?);
@@ -65,6 +65,10 @@ pub(super) async fn get_inclusion_proof(api: &Arc<Api>, request: &Request) -> Ap
     };
     let (order, proof, entry) =
         api.read_history(request.lease.class, &request.lease, 0, read_proof).await?;
+    if entry.is_stub() {
+        // Only the control state explains a stub.
+        state?;
+    }
     let certificate =
         snapshot.certificate.as_deref().filter(|_| log_size == snapshot.position).cloned();
     let entry = JsonEntry::from(&entry);
@@ -191,7 +195,7 @@ pub(super) async fn get_account(api: &Arc<Api>, request: &Request) -> ApiResult 
     if snapshot.position < position {
         return Ok(snapshot.build_not_found(message));
     }
-    let parameters = api.handle.get_parameters();
+    let parameters = snapshot.get_control_state()?.build_parameters();
     let unlock_days = UnlockDays {
         vote: registration_day,
         post: registration_day + i64::from(parameters.post_min_age),

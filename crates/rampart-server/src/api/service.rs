@@ -70,12 +70,15 @@ pub(super) async fn receive_body(request: &mut Request, body: &mut impl RequestB
 
 /// Returns the reply to `request`, which its lease covers.
 pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Reply {
+    super::startup::wait_for_control_state(api, request.route).await;
     let build_reply = async {
         let reply = route::run_handler(api, request).await?;
         super::compression::compress_reply(api, request, reserve_reply(&request.lease, reply)?)
             .await
     };
-    build_reply.await.unwrap_or_else(|error| reply::build_error(api.handle.get_label(), error))
+    let build_error =
+        |error| reply::build_error(api.handle.get_label(), api.add_first_position(error));
+    build_reply.await.unwrap_or_else(build_error)
 }
 
 /// Adds a long reply to its lease. The reply to a write is never refused, because its events may

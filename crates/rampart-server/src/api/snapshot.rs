@@ -2,7 +2,8 @@
 
 use crate::{ServerHandle, read_clock};
 use rampart_core::Timestamp;
-use rampart_types::api::{Label, ServerState};
+use rampart_core::ledger::control::ControlState;
+use rampart_types::api::{ErrorCode, ErrorReply, Label, ServerState};
 use rampart_types::{CommitCertificate, Day, Position};
 use std::{sync::Arc, time::Duration};
 
@@ -13,6 +14,8 @@ pub(super) struct Snapshot {
     pub day: Day,
     /// `None` before the first commit.
     pub certificate: Option<Arc<CommitCertificate>>,
+    /// The control state at `position`. `None` until the start has restored it.
+    control_state: Option<Arc<ControlState>>,
     /// The log holds everything that was saved before this time (R5).
     complete_until: Option<Timestamp>,
     handle: ServerHandle,
@@ -26,6 +29,7 @@ impl Snapshot {
             position: view.label.committed_position,
             day: view.label.day,
             certificate: view.certificate,
+            control_state: view.control_state,
             complete_until: view.staleness.map(|staleness| now.saturating_sub(staleness)),
             handle: handle.clone(),
         }
@@ -44,6 +48,12 @@ impl Snapshot {
         };
         let _ = tokio::time::timeout(timeout, wait_for_position).await;
         Self::capture(handle)
+    }
+
+    /// Returns the control state at `position`, or the refusal of a request that needs it.
+    pub fn get_control_state(&self) -> Result<Arc<ControlState>, ErrorReply> {
+        let message = "this server is reading the control state from its log";
+        self.control_state.clone().ok_or_else(|| ErrorReply::new(ErrorCode::Unavailable, message))
     }
 
     /// Returns the age of the latest time before which the log is complete.

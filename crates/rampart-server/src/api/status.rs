@@ -12,7 +12,7 @@ use rampart_types::api::{
     MAX_JSON_REQUEST_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_WAIT_MS, Role, RoundDiagnostics, ServerState,
     Status,
 };
-use rampart_types::{EventKind, MAX_BODY_BYTES, ServerSet, encode};
+use rampart_types::{EventKind, MAX_BODY_BYTES, Parameters, ServerSet, encode};
 use std::sync::Arc;
 
 /// The limit on the proofs in one reply. `equivocators` in the status names all authors.
@@ -55,9 +55,10 @@ pub(super) fn get_status(api: &Api) -> Reply {
         verified_day: ledger.verified_day.min(snapshot.day),
         staleness_ms: snapshot.get_staleness().map(|staleness| staleness.as_millis() as u64),
         suggested_expiry_position: snapshot.position + parameters.replay_window.div_ceil(2),
-        registration_work_bits: (handle.get_parameters())
+        registration_work_bits: get_known_parameters(api)
             .compute_registration_work_bits(handle.get_log_reader().count_day_registrations()),
         is_accepting_events: admissions == [Admission::Open; 2]
+            && handle.get_parameters().is_some()
             && !pending.is_full()
             && !ledger.storage.is_full,
         is_recovering: consensus.is_recovering,
@@ -103,8 +104,16 @@ fn get_history_status(api: &Api) -> HistoryStatus {
     }
 }
 
+/// Returns the active parameters, or those of the verified chain while damage delays the control state.
+fn get_known_parameters(api: &Api) -> Parameters {
+    api.handle.get_parameters().unwrap_or_else(|| {
+        Parameters::from_map(&api.handle.get_configuration().parameters)
+            .unwrap_or_else(|_| api.handle.get_federation().get_parameters().clone())
+    })
+}
+
 fn get_limits(api: &Api) -> Limits {
-    let parameters = api.handle.get_parameters();
+    let parameters = get_known_parameters(api);
     let limit_kind = |kind: EventKind| (kind.to_string(), parameters.get_max_body_bytes(kind));
     Limits {
         max_body_bytes: MAX_BODY_BYTES,

@@ -45,13 +45,23 @@ impl ServerHandle {
         }
     }
 
-    /// Returns the summary of the members and proposals. It is at most a second old.
+    /// Returns the summary of the members and proposals. It is at most a second old, but counts the
+    /// present links. Until the control state is restored, it has only what the chain tells.
     pub fn get_membership_status(&self) -> MembershipStatus {
-        self.get_member_report().status.clone()
+        let Some(report) = self.0.member_report.borrow().clone() else {
+            let configuration = self.get_configuration();
+            return MembershipStatus {
+                max_faulty_count: configuration.get_committee().get_max_faulty(),
+                protocol_version: configuration.protocol_version,
+                highest_version: rampart_types::MAX_PROTOCOL_VERSION,
+                ..MembershipStatus::default()
+            };
+        };
+        report.build_status(self)
     }
 
     pub(crate) fn get_member_report(&self) -> Arc<MemberReport> {
-        self.0.member_report.lock().clone()
+        self.0.member_report.borrow().clone().unwrap_or_default()
     }
 
     /// Returns the signer of a member whose keys are those of the newest configuration.

@@ -191,7 +191,8 @@ impl Diagnosis<'_> {
 
     fn check_margin(&mut self) {
         let report = self.handle.get_member_report();
-        let (failed, max_faulty_count) = (report.failed_members, report.status.max_faulty_count);
+        let (failed, max_faulty_count) =
+            (report.find_failed_members(self.handle), report.status.max_faulty_count);
         if !failed.is_empty() && 2 * failed.len() >= max_faulty_count {
             let servers: Vec<_> = failed.iter().map(|server| server.to_string()).collect();
             let message = format!(

@@ -48,9 +48,10 @@ pub struct MemberStatus {
 pub struct MembershipStatus {
     /// The number of members that may fail: `f`.
     pub max_faulty_count: usize,
-    /// The members without a vertex for a freshness bound. `None` unless the server is a member.
+    /// The members without a vertex for a freshness bound, or with neither a link nor a new vertex.
+    /// `None` unless the server is a member, and `current` or without a quorum.
     pub absent_member_count: Option<usize>,
-    /// `f` less the absent or excluded members. `None` unless the server is a member.
+    /// `f` less the absent or excluded members. `None` like `absent_member_count`.
     pub fault_margin: Option<i64>,
     /// The version of the active configuration.
     pub protocol_version: u32,

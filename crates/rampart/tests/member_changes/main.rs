@@ -9,6 +9,7 @@ mod pruning;
 mod retired_keys;
 #[path = "../support/mod.rs"]
 mod support;
+mod unknown_state;
 
 use federation::{Load, TestFederation};
 use rampart_client::ServerClient;

@@ -34,12 +34,24 @@ pub struct MemberObserver {
     previous: Option<(Timestamp, ConfigurationNumber, Vec<Round>)>,
     /// The time that this process has added to the observations.
     observed_duration: Duration,
+    active_members: ServerSet,
 }
 
 impl MemberObserver {
     /// Continues the `observations` of an earlier process.
     pub fn new(observations: Observations, freshness_bound: Duration) -> Self {
-        Self { observations, freshness_bound, previous: None, observed_duration: Duration::ZERO }
+        Self {
+            observations,
+            freshness_bound,
+            previous: None,
+            observed_duration: Duration::ZERO,
+            active_members: ServerSet::EMPTY,
+        }
+    }
+
+    /// Returns the members that were present in the latest sample.
+    pub fn get_active_members(&self) -> ServerSet {
+        self.active_members
     }
 
     /// Returns whether this process has sampled for a freshness bound.
@@ -67,6 +79,7 @@ impl MemberObserver {
         policy: &VotePolicy,
     ) {
         let (configuration, number) = (state.get_configuration(), sample.configuration_number);
+        self.active_members = ServerSet::EMPTY;
         if number != configuration.number
             || sample.latest_rounds.len() != configuration.members.len()
         {
@@ -86,15 +99,17 @@ impl MemberObserver {
         let interval_ms = interval.as_millis() as u64;
         let Observations { absent_ms, endorsed_ms } = &mut self.observations;
 
-        let absent = configuration.iter_members().filter(|(index, _)| {
-            let previous_round = match previous_number == number {
-                true => previous_rounds[index.as_usize()],
-                false => Round(0),
-            };
-            sample.latest_rounds[index.as_usize()] <= previous_round
-                && !sample.present_members.contains(*index)
-        });
-        *absent_ms = extend_durations(absent_ms, absent.map(|(_, member)| member.id), interval_ms);
+        let (absent, active): (Vec<_>, Vec<_>) =
+            configuration.iter_members().partition(|(index, _)| {
+                let previous_round = match previous_number == number {
+                    true => previous_rounds[index.as_usize()],
+                    false => Round(0),
+                };
+                sample.latest_rounds[index.as_usize()] <= previous_round
+                    && !sample.present_members.contains(*index)
+            });
+        *absent_ms = extend_durations(absent_ms, absent.iter().map(|it| it.1.id), interval_ms);
+        self.active_members = active.iter().map(|it| it.0).collect();
 
         let endorsed = state.get_proposals().values().filter(|proposal| {
             proposal.progress.stage == Stage::Voting && policy.is_endorsed(configuration, proposal)
