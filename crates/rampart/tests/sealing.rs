@@ -4,6 +4,8 @@
 mod orders;
 #[path = "sealing/s3.rs"]
 mod s3;
+#[path = "sealing/shards.rs"]
+mod shards;
 #[path = "sealing/stores.rs"]
 mod stores;
 mod support;

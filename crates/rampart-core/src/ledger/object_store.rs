@@ -20,6 +20,12 @@ pub trait ObjectStore: Send + Sync {
     /// Returns the names that start with `prefix`.
     fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>>;
 
+    /// Returns `None` while a part of the store is known to be unreachable. Otherwise the number changes
+    /// whenever the store may have objects, or lack some, that no writer of this process knows of. It does not block.
+    fn get_revision(&self) -> Option<u64> {
+        Some(0)
+    }
+
     /// Runs `operation` while no other thread or process runs one on this store.
     fn run_locked(&self, _operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
         Err(io::Error::new(io::ErrorKind::Unsupported, "the object store has no lock"))

@@ -87,7 +87,13 @@ pub(crate) fn start_stores(
         (StoreOwner { federation_id, member_id, purpose }, upload.clone())
     };
     let disk = Arc::new(FileDisk::open_unlocked(&home.get_data_directory())?);
-    let locations = ShardLocations::open(disk).context("cannot read the list of shard stores")?;
+    let shared = Arc::downgrade(&handle.0);
+    let count_sealed_segments = move || {
+        let state = ServerHandle(shared.upgrade()?).get_control_state()?;
+        Some(state.get_seals().get_sealed_segment_count())
+    };
+    let locations = ShardLocations::open(disk, Box::new(count_sealed_segments))
+        .context("cannot read the list of shard stores")?;
     if shard_url.is_some() || locations.has_remotes() {
         let report = handle.0.health.shard_store.clone();
         let mover = shards::ShardMover::new(&locations, shard_url, build_writer("shards"), report);

@@ -5,6 +5,7 @@
 //! Copies in two stores are therefore equal, or hidden by a newer one in `data/`.
 
 mod mover;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -13,9 +14,10 @@ pub(crate) use mover::ShardMover;
 use super::StoreUrl;
 use super::ownership::OwnedStore;
 use parking_lot::{Condvar, Mutex};
-use rampart_core::ledger::{ObjectStore, ObjectWriter};
+use rampart_core::ledger::{ObjectStore, ObjectWriter, sealing::ShardStore};
 use rampart_storage::checksum::read_sealed_file;
-use rampart_storage::{DirectoryStore, Disk};
+use rampart_storage::{DirectoryStore, Disk, FileDisk, ZeroFillDisk};
+use reserve::ReservingStore;
 use std::{collections::BTreeSet, io, ops::Range, sync::Arc, time::Duration};
 
 /// Lists the URL and the marker of each store that may have shards.
@@ -25,6 +27,8 @@ const MOVING_SUFFIX: &str = ".moving";
 /// The longest wait of a call for the first listing of the stores.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 
+type SealedSegmentCounter = Box<dyn Fn() -> Option<u64> + Send + Sync>;
+
 /// The shards of one server. Clones share their state.
 #[derive(Clone)]
 pub struct ShardLocations(Arc<Shared>);
@@ -32,6 +36,10 @@ pub struct ShardLocations(Arc<Shared>);
 struct Shared {
     disk: Arc<dyn Disk>,
     local: Arc<dyn ObjectStore>,
+    /// Takes the shards that would otherwise be elsewhere.
+    reserving_local: Arc<dyn ObjectStore>,
+    /// Returns the number of sealed segments, once that is known.
+    count_sealed_segments: SealedSegmentCounter,
     state: Mutex<State>,
     signal: Condvar,
 }
@@ -46,6 +54,8 @@ struct State {
     busy_names: BTreeSet<String>,
     /// Grows after a shard has got a new location, and before it loses the old one.
     move_count: u64,
+    /// Grows with each listing of a store, and at the end of each outage.
+    revision: u64,
     /// Whether a shard was committed, or a read has failed, since the mover's last pass.
     is_pass_due: bool,
     /// Whether another process moves the shards, so that a listing can lack some.
@@ -57,6 +67,8 @@ struct Remote {
     marker: String,
     /// The store and its shards, or why they are unknown.
     listing: Result<(OwnedStore, BTreeSet<String>), String>,
+    /// Whether the last request since the listing has failed.
+    has_failed: bool,
 }
 
 struct LocalWriter {
@@ -72,26 +84,63 @@ fn add_url(url: &StoreUrl, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{url}: {error}"))
 }
 
+/// Reads an object of a directory with zeros for its unreadable pages, so that only the stripes on
+/// them fail their verification. The mover must not use it, because an error may be transient.
+fn read_with_zero_fill(
+    disk: Arc<dyn Disk>,
+    name: &str,
+    offsets: &Range<u64>,
+) -> io::Result<Option<Vec<u8>>> {
+    DirectoryStore(Arc::new(ZeroFillDisk::new(disk))).read_object(name, offsets.clone())
+}
+
+/// A damaged list must not stop the start. The configured store is found again, and peers restore the rest.
+fn read_store_list(disk: Arc<dyn Disk>) -> io::Result<Vec<(String, String)>> {
+    let rows = read_sealed_file(&ZeroFillDisk::new(disk.clone()), RECORD_FILE_NAME)?;
+    if rows.is_none() && disk.open_file_read_only(RECORD_FILE_NAME).is_ok() {
+        tracing::error!(
+            "data/{RECORD_FILE_NAME} is damaged; delete the shards in any earlier shard_store_url once the peers have restored them"
+        );
+    }
+    Ok(rows.unwrap_or_default())
+}
+
 impl ShardLocations {
     /// Reads the list of stores in the data directory `disk`. It makes no request.
-    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let rows: Vec<(String, String)> =
-            read_sealed_file(&*disk, RECORD_FILE_NAME)?.unwrap_or_default();
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        count_sealed_segments: SealedSegmentCounter,
+    ) -> io::Result<Self> {
+        let rows = read_store_list(disk.clone())?;
         let build_remote = |(url, marker): (String, String)| {
             let url = url.parse().map_err(io::Error::other)?;
-            Ok(Remote { url, marker, listing: Err("it is not listed yet".to_owned()) })
+            Ok(Remote {
+                url,
+                marker,
+                listing: Err("it is not listed yet".to_owned()),
+                has_failed: false,
+            })
         };
         let remotes = rows.into_iter().map(build_remote).collect::<io::Result<Vec<_>>>()?;
         let state = State { is_started: remotes.is_empty(), remotes, ..State::default() };
         let local = Arc::new(DirectoryStore(disk.clone()));
-        Ok(Self(Arc::new(Shared { disk, local, state: state.into(), signal: Condvar::new() })))
+        let reserving_local = Arc::new(ReservingStore(DirectoryStore(disk.clone())));
+        let (state, signal) = (state.into(), Condvar::new());
+        Ok(Self(Arc::new(Shared {
+            disk,
+            local,
+            reserving_local,
+            count_sealed_segments,
+            state,
+            signal,
+        })))
     }
 
     /// Opens the shards for another process than their server, and lists the stores once.
     pub fn open_beside_server(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let this = Self::open(disk)?;
+        let this = Self::open(disk, Box::new(|| None))?;
         let mut state = this.0.state.lock();
-        for Remote { url, marker, listing } in &mut state.remotes {
+        for Remote { url, marker, listing, .. } in &mut state.remotes {
             let mut list_store = || {
                 let store = OwnedStore { objects: url.open_store(None)?, marker: marker.clone() };
                 store.check_marker()?;
@@ -144,6 +193,21 @@ impl Shared {
         }
     }
 
+    /// Records whether a request to `store` has failed, and returns its `result`.
+    fn observe_request<T>(&self, store: &OwnedStore, result: io::Result<T>) -> io::Result<T> {
+        let mut state = self.state.lock();
+        if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == store.marker)
+            && std::mem::replace(&mut remote.has_failed, result.is_err())
+        {
+            state.revision += u64::from(result.is_ok());
+        }
+        result
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.state.lock().remotes.iter().all(|it| it.listing.is_ok() && !it.has_failed)
+    }
+
     fn request_pass(&self) {
         self.state.lock().is_pass_due = true;
         self.signal.notify_all();
@@ -176,16 +240,35 @@ impl Shared {
 
     fn read_first_copy(&self, name: &str, offsets: &Range<u64>) -> io::Result<Option<Vec<u8>>> {
         for name in [name, &format_moving_name(name)] {
-            if let Some(bytes) = self.local.read_object(name, offsets.clone())? {
+            if let Some(bytes) = read_with_zero_fill(self.disk.clone(), name, offsets)? {
                 return Ok(Some(bytes));
             }
         }
+        // The log has the entries of an unsealed segment, so sealing computes its shard again
+        // instead of waiting for the end of an outage.
+        let counts = ShardStore::parse_segment_index(name).zip((self.count_sealed_segments)());
+        let is_unsealed = counts.is_some_and(|(index, sealed_count)| index >= sealed_count);
+        if is_unsealed && self.state.lock().is_started && !self.is_reachable() {
+            return Ok(None);
+        }
+        self.read_remote_copy(name, offsets)
+            .or_else(|it| if is_unsealed { Ok(None) } else { Err(it) })
+    }
+
+    fn read_remote_copy(&self, name: &str, offsets: &Range<u64>) -> io::Result<Option<Vec<u8>>> {
         for holder in self.find_holders(name) {
             let (url, store) = holder?;
-            // An empty mount point must not pass for a loss.
-            let result = store.objects.read_object(name, offsets.clone()).and_then(|bytes| {
-                if bytes.is_none() { store.check_marker().map(|()| None) } else { Ok(bytes) }
-            });
+            let result =
+                match (store.objects.read_object(name, offsets.clone()), url.get_directory()) {
+                    (Err(error), Some(path)) if error.kind() == io::ErrorKind::InvalidData => {
+                        let disk = FileDisk::open_unlocked(path);
+                        disk.and_then(|it| read_with_zero_fill(Arc::new(it), name, offsets))
+                    }
+                    // An empty mount point must not pass for a loss.
+                    (Ok(None), _) => store.check_marker().map(|()| None),
+                    (result, _) => result,
+                };
+            let result = self.observe_request(&store, result);
             match result.inspect_err(|_| self.request_pass()).map_err(|it| add_url(&url, it))? {
                 Some(bytes) => return Ok(Some(bytes)),
                 None => self.request_pass(),
@@ -212,7 +295,9 @@ impl ObjectStore for ShardLocations {
     }
 
     fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>> {
-        let writer = self.0.local.create_object(name)?;
+        let is_import = self.0.state.lock().is_beside_server;
+        let writer =
+            if is_import { &self.0.reserving_local } else { &self.0.local }.create_object(name)?;
         Ok(Box::new(LocalWriter { writer, shared: self.0.clone() }))
     }
 
@@ -237,6 +322,10 @@ impl ObjectStore for ShardLocations {
             }
         }
         Ok(all_names.into_iter().collect())
+    }
+
+    fn get_revision(&self) -> Option<u64> {
+        self.0.is_reachable().then(|| self.0.state.lock().revision)
     }
 
     fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {

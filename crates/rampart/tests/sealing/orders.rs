@@ -11,7 +11,7 @@ use rampart_types::Position;
 use rampart_types::api::DiskLimit;
 use rampart_types::crypto::AccountSigner;
 
-fn start_cluster_with_policy() -> TestCluster {
+pub fn start_cluster_with_policy() -> TestCluster {
     TestCluster::start_with(4, |spec| {
         let parameters = &mut spec.parameters;
         (parameters.segment_bytes, parameters.stripe_entry_count) = (8 << 10, 32);

@@ -10,7 +10,7 @@ mod stripe;
 mod stripe_assembly;
 mod stripe_fetcher;
 
-pub use pruner::{DiskUsage, RETAINED_SEGMENT_COUNT};
+pub use pruner::{DiskUsage, RETAINED_SEGMENT_COUNT, compute_reserve};
 pub use stripe::SealedStripe;
 pub(super) use stripe_fetcher::StripeFetcher;
 

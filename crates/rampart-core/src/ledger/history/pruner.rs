@@ -64,7 +64,8 @@ pub(super) struct Pruner {
     next_step_at: Timestamp,
 }
 
-fn compute_reserve(total_bytes: u64) -> u64 {
+/// Returns the reserve of a file system of `total_bytes`.
+pub fn compute_reserve(total_bytes: u64) -> u64 {
     MAX_RESERVE_BYTES.min(total_bytes / TOTAL_BYTES_PER_RESERVE_BYTE)
 }
 

@@ -56,6 +56,8 @@ struct PlanKey {
     seal_count: u64,
     /// See [`super::Sealer::get_revision`].
     sealer_revision: u64,
+    /// See [`crate::ledger::ObjectStore::get_revision`].
+    store_revision: Option<u64>,
 }
 
 pub(in crate::ledger) struct Resealer {
@@ -196,12 +198,13 @@ impl Resealer {
         if enacted_count == 0 || !self.complete_input(log, fetcher, sources, effects) {
             return;
         }
-        if self.worker.as_ref().is_some_and(|worker| !worker.has_tasks()) {
+        if let Some(worker) = self.worker.as_ref().filter(|worker| !worker.has_tasks()) {
             let key = Some(PlanKey {
                 number: control_state.get_configuration().number,
                 enacted_count,
                 seal_count: control_state.get_seals().get_seal_count(),
                 sealer_revision,
+                store_revision: worker.get_store_revision(),
             });
             if self.plan_key == key && !self.retry_at.is_some_and(|it| effects.check_deadline(it)) {
                 return;

@@ -36,8 +36,9 @@ pub(super) struct ResealingWorker {
     /// That of the first task.
     builder: Option<GenerationBuilder>,
     pub input: Input,
-    /// Whether the next plan lists the shard store, which can be remote.
-    is_listing_due: bool,
+    /// The revision of the shard store, and the certified generations, for which its listing has
+    /// shown no replaced shard. Any other plan lists it again.
+    clean_listing: Option<(Option<u64>, Vec<Position>)>,
     /// The seals of new generations whose shards this member has read back.
     pub attested_seals: Vec<(ConfigurationNumber, Seal)>,
 }
@@ -62,13 +63,17 @@ impl ResealingWorker {
             tasks: VecDeque::new(),
             builder: None,
             input: Input::None,
-            is_listing_due: true,
+            clean_listing: None,
             attested_seals: Vec::new(),
         }
     }
 
     pub fn has_tasks(&self) -> bool {
         !self.tasks.is_empty()
+    }
+
+    pub fn get_store_revision(&self) -> Option<u64> {
+        self.stores.shards.shards.get_revision()
     }
 
     /// Does one step of the first task, or plans tasks if there is none.
@@ -96,10 +101,6 @@ impl ResealingWorker {
                     == Some(seal.generation)
         });
         let mut tables = shards.list_table_generations()?;
-        let mut stored_shards = match self.is_listing_due {
-            true => shards.list_shard_generations()?,
-            false => BTreeMap::new(),
-        };
         let mut named_seals = Vec::new();
         let unsealed_index = seals.get_sealed_segment_count();
         for generation in tables.get(&unsealed_index).into_iter().flatten().rev() {
@@ -118,6 +119,16 @@ impl ResealingWorker {
             named_seals.push((seal, true));
             position = seal.last_position + 1;
         }
+        let generations = named_seals.iter().filter(|it| it.1).map(|it| it.0.generation);
+        let listing_key = Some((self.get_store_revision(), generations.collect()));
+        // An outage of the store must not delay the generation of an unsealed segment.
+        let (mut stored_shards, listing_result) = match self.clean_listing == listing_key {
+            true => (BTreeMap::new(), Ok(())),
+            false => match shards.list_shard_generations() {
+                Ok(generations) => (generations, Ok(())),
+                Err(error) => (BTreeMap::new(), Err(error)),
+            },
+        };
         let open_stripes = seals.list_resealed_stripes();
         let is_member = !goal.get_fragment_indexes().is_empty();
         let mut tasks = VecDeque::new();
@@ -142,9 +153,9 @@ impl ResealingWorker {
             }
         }
         // A repair may still write a shard of a generation whose table these tasks remove.
-        self.is_listing_due = !tasks.is_empty();
+        self.clean_listing = listing_key.filter(|_| tasks.is_empty() && listing_result.is_ok());
         self.tasks = tasks;
-        Ok(())
+        Ok(listing_result?)
     }
 
     /// Returns a table of an unsealed segment, unless it is of a branch that a resume has voided.

@@ -2,7 +2,8 @@
 //! `shard-SEGMENT-GENERATION`.
 //!
 //! A shard is its Borsh `Vec<u16>` of fragment indexes, and then the bytes of one [`FragmentSet`]
-//! for each stripe. The table gives their offsets, and verifies them.
+//! for each stripe. The table gives their offsets, and verifies them. A shard with zeros for a lost
+//! stripe ends with one further byte.
 
 use crate::ledger::{ObjectStore, ObjectWriter};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,6 +38,7 @@ pub struct ShardWriter {
     indexes: Vec<u16>,
     /// The indexes of the stored shard when this writer started. It may drop only these.
     initial_indexes: Vec<u16>,
+    has_lost_stripe: bool,
 }
 
 /// Reads the stripes of one stored shard.
@@ -48,8 +50,19 @@ pub struct ShardReader {
     stripes: Vec<(StripeRow, Range<u64>)>,
 }
 
+/// Returns the segment index and the generation in the name of an object of `kind`.
+fn parse_object_name(kind: &str, name: &str) -> Option<(u64, Position)> {
+    let (index, generation) = name.strip_prefix(kind)?.strip_prefix('-')?.split_once('-')?;
+    Some((index.parse().ok()?, Position(generation.parse().ok()?)))
+}
+
 fn format_name(kind: &str, segment_index: u64, generation: Position) -> String {
     format!("{kind}-{segment_index}-{generation}")
+}
+
+/// Returns the length of the fragments `indexes` of the stripe of `row`, with their proof.
+fn compute_stripe_length(indexes: &[u16], proof_length: usize, row: &StripeRow) -> usize {
+    indexes.len() * compute_fragment_length(row.byte_count as usize) + proof_length
 }
 
 fn read_header(store: &dyn ObjectStore, name: &str) -> io::Result<Option<Vec<u16>>> {
@@ -64,10 +77,7 @@ fn list_generations(
     kind: &str,
 ) -> io::Result<BTreeMap<u64, BTreeSet<Position>>> {
     let (prefix, mut generations) = (format!("{kind}-"), BTreeMap::<_, BTreeSet<_>>::new());
-    let parse_name = |name: &String| {
-        let (index, generation) = name.strip_prefix(&prefix)?.split_once('-')?;
-        Some((index.parse().ok()?, Position(generation.parse().ok()?)))
-    };
+    let parse_name = |name: &String| parse_object_name(kind, name);
     for (index, generation) in store.list_objects(&prefix)?.iter().filter_map(parse_name) {
         generations.entry(index).or_default().insert(generation);
     }
@@ -75,6 +85,11 @@ fn list_generations(
 }
 
 impl ShardStore {
+    /// Returns the segment index in the name of a shard.
+    pub fn parse_segment_index(name: &str) -> Option<u64> {
+        parse_object_name("shard", name).map(|it| it.0)
+    }
+
     /// Returns the generations of the stored tables, by segment index.
     pub fn list_table_generations(&self) -> io::Result<BTreeMap<u64, BTreeSet<Position>>> {
         list_generations(&*self.tables, "table")
@@ -159,8 +174,7 @@ impl ShardStore {
         let mut offset = encode(&indexes).len() as u64;
         let locate_stripe = |row: &StripeRow| {
             let start = offset;
-            offset += (indexes.len() * compute_fragment_length(row.byte_count as usize)
-                + proof_length) as u64;
+            offset += compute_stripe_length(&indexes, proof_length, row) as u64;
             (*row, start..offset)
         };
         let stripes = stored.table.rows.iter().map(locate_stripe).collect();
@@ -180,7 +194,7 @@ impl ShardStore {
         let initial_indexes = read_header(&*store, &name)?.unwrap_or_default();
         let (indexes, mut writer) = (select_indexes(&initial_indexes), store.create_object(&name)?);
         writer.append_bytes(&encode(&indexes))?;
-        Ok(ShardWriter { writer, store, name, indexes, initial_indexes })
+        Ok(ShardWriter { writer, store, name, indexes, initial_indexes, has_lost_stripe: false })
     }
 }
 
@@ -195,10 +209,21 @@ impl ShardWriter {
         self.writer.append_bytes(fragments.as_bytes())
     }
 
+    /// Appends zeros for the next stripe, so that the shard can keep the other stripes.
+    pub fn append_lost_stripe(&mut self, row: &StripeRow) -> io::Result<()> {
+        let proof_length =
+            FragmentSet::compute_proof_length(&self.indexes).expect("the indexes are valid");
+        self.has_lost_stripe = true;
+        self.writer.append_bytes(&vec![0; compute_stripe_length(&self.indexes, proof_length, row)])
+    }
+
     /// Makes the shard durable and visible. Fails with [`io::ErrorKind::AlreadyExists`] if that would
     /// drop an index that another writer has added meanwhile, because this server may have attested to it.
     pub fn commit_shard(self) -> io::Result<()> {
-        let Self { writer, store, name, indexes, initial_indexes } = self;
+        let Self { mut writer, store, name, indexes, initial_indexes, has_lost_stripe } = self;
+        if has_lost_stripe {
+            writer.append_bytes(&[0])?;
+        }
         let is_known = |index: &u16| {
             indexes.binary_search(index).is_ok() || initial_indexes.binary_search(index).is_ok()
         };
@@ -233,10 +258,23 @@ impl ShardReader {
         let verify_stripe = |(row, offsets): &(StripeRow, Range<u64>)| {
             let bytes =
                 bytes.get((offsets.start - base) as usize..(offsets.end - base) as usize)?;
-            FragmentSet::from_parts(self.indexes.clone(), bytes.to_vec())
-                .verify(row.byte_count as usize, &row.fragment_root)
+            self.verify_stripe(row, bytes.to_vec())
         };
         Ok(stripes.iter().map(verify_stripe).collect())
+    }
+
+    /// Returns whether the shard ends with the correct fragments of its last stripe. One read thus
+    /// exposes a shard that is truncated, has a lost stripe, or encodes a branch that a resume has voided.
+    pub fn verify_last_stripe(&self) -> io::Result<bool> {
+        let Some((row, offsets)) = self.stripes.last() else { return Ok(false) };
+        let bytes = self.store.read_object(&self.name, offsets.start..offsets.end + 1)?;
+        let bytes = bytes.filter(|it| it.len() as u64 == offsets.end - offsets.start);
+        Ok(bytes.and_then(|it| self.verify_stripe(row, it)).is_some())
+    }
+
+    fn verify_stripe(&self, row: &StripeRow, bytes: Vec<u8>) -> Option<VerifiedFragments> {
+        FragmentSet::from_parts(self.indexes.clone(), bytes)
+            .verify(row.byte_count as usize, &row.fragment_root)
     }
 
     /// Reads the whole shard from the device, and returns whether every fragment is correct.

@@ -86,7 +86,12 @@ impl ShardMover {
     fn list_store(&self, url: &StoreUrl, marker: Option<&str>) -> io::Result<Remote> {
         let store = self.owner.claim_store(url, &self.upload, marker)?;
         let names = store.objects.list_objects(SHARD_PREFIX)?.into_iter().collect();
-        Ok(Remote { url: url.clone(), marker: store.marker.clone(), listing: Ok((store, names)) })
+        Ok(Remote {
+            url: url.clone(),
+            marker: store.marker.clone(),
+            listing: Ok((store, names)),
+            has_failed: false,
+        })
     }
 
     /// Keeps `error` for the reads that need the store of `url`, unless that is listed.
@@ -103,7 +108,10 @@ impl ShardMover {
         if let Some(target) = &self.target
             && self.listed_at.elapsed() < LISTING_INTERVAL
         {
-            return target.check_marker().map_err(|error| add_url(url, error));
+            return self
+                .shared
+                .observe_request(target, target.check_marker())
+                .map_err(|error| add_url(url, error));
         }
         let state = self.shared.state.lock();
         let marker = state.remotes.iter().find(|it| it.url == *url).map(|it| it.marker.clone());
@@ -133,6 +141,7 @@ impl ShardMover {
             let mut state = self.shared.state.lock();
             if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == marker) {
                 *remote = listed;
+                state.revision += 1;
             }
             Ok(())
         })
@@ -141,6 +150,7 @@ impl ShardMover {
     fn update_remotes(&self, update: impl FnOnce(&mut Vec<Remote>)) -> io::Result<()> {
         let mut state = self.shared.state.lock();
         update(&mut state.remotes);
+        state.revision += 1;
         let rows: Vec<_> = state.remotes.iter().map(|it| (it.url.as_str(), &it.marker)).collect();
         write_sealed_file(&*self.shared.disk, RECORD_FILE_NAME, &rows)
     }
@@ -195,14 +205,15 @@ impl ShardMover {
                 shared.find_holders(name).into_iter().collect::<io::Result<Vec<_>>>()?;
             let Some((url, store)) = holders.pop() else { return Ok(()) };
             let source = ObjectReader::new(store.objects.clone(), name);
-            let result = copy_object(source, &shared.local, moving_name);
+            let result = copy_object(source, &shared.reserving_local, moving_name);
             match result.or_else(|error| shared.local.remove_object(moving_name).and(Err(error))) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     store.check_marker().map_err(|error| add_url(&url, error))?;
                     shared.set_stored(&store, name, false);
                     return Ok(());
                 }
-                result => result.map_err(|error| add_url(&url, error))?,
+                Err(error) => return Err(add_url(&url, error)),
+                Ok(()) => shared.observe_request(&store, Ok(()))?,
             }
         }
         let Some((target, url)) = self.target.as_ref().zip(self.url.as_ref()) else {
@@ -213,11 +224,12 @@ impl ShardMover {
             shared.disk.rename_file(name, moving_name)?;
             shared.disk.sync_directory()?;
         }
+        // The object may exist although the copy fails, and a removal must then find it.
+        shared.set_stored(target, name, true);
         let source = ObjectReader::new(shared.local.clone(), moving_name);
         let result =
             copy_object(source, &target.objects, name).and_then(|()| target.check_marker());
         result.map_err(|error| add_url(url, error))?;
-        shared.set_stored(target, name, true);
         shared.remove_remote_copies(name, Some(&target.marker))?;
         shared.local.remove_object(moving_name)
     }

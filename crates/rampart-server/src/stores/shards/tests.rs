@@ -1,9 +1,13 @@
+mod faults;
+
 use super::*;
 use crate::stores::{UploadSettings, ownership::StoreOwner};
 use rampart_core::ledger::sealing::{ShardStore, ShardWriter};
 use rampart_storage::{FileDisk, remove_temporary_objects};
 use rampart_types::{FederationId, MemberId, Position};
 use std::{fs, path::PathBuf};
+
+const SEALED_COUNT: u64 = 10;
 
 /// A data directory, beside the directories of its stores.
 struct Fixture(tempfile::TempDir);
@@ -30,7 +34,17 @@ impl Fixture {
         let spool_directory = self.get_path(data_name);
         fs::create_dir_all(&spool_directory).unwrap();
         let disk = Arc::new(FileDisk::open_unlocked(&spool_directory).unwrap());
-        let locations = ShardLocations::open(disk).unwrap();
+        self.start_on(disk, owner, store_name)
+    }
+
+    fn start_on(
+        &self,
+        disk: Arc<dyn Disk>,
+        owner: StoreOwner,
+        store_name: Option<&str>,
+    ) -> (ShardLocations, ShardMover) {
+        let locations = ShardLocations::open(disk, Box::new(|| Some(SEALED_COUNT))).unwrap();
+        let spool_directory = self.0.path().to_owned();
         let url =
             store_name.map(|it| format!("file://{}", self.get_path(it).display()).parse().unwrap());
         let upload = UploadSettings { spool_directory, bytes_per_second: u64::MAX };

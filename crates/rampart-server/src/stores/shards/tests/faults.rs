@@ -1,0 +1,190 @@
+//! Bad sectors, outages and a small file system.
+
+use super::*;
+use rampart_storage::DiskFile;
+use std::collections::BTreeMap;
+
+const PAGE_BYTES: usize = 4096;
+
+/// A directory with a limited size, in which the second page of one file is unreadable.
+struct FaultyDisk {
+    disk: FileDisk,
+    total_bytes: u64,
+    damaged_name: &'static str,
+}
+
+struct DamagedFile(Arc<dyn DiskFile>);
+
+impl Disk for FaultyDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.disk.open_file(name)?;
+        Ok(if name == self.damaged_name { Arc::new(DamagedFile(file)) } else { file })
+    }
+
+    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.create_file(name)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.rename_file(old_name, new_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
+        self.disk.list_files()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.disk.sync_directory()
+    }
+
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        let used_bytes: u64 = self.list_files()?.values().sum();
+        Ok(Some((self.total_bytes.saturating_sub(used_bytes), self.total_bytes)))
+    }
+}
+
+impl DiskFile for DamagedFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let page_index = u64::from(self.get_length()? > PAGE_BYTES as u64);
+        let page = page_index * PAGE_BYTES as u64..(page_index + 1) * PAGE_BYTES as u64;
+        match offset < page.end && page.start < offset.saturating_add(length as u64) {
+            true => Err(io::Error::new(io::ErrorKind::InvalidData, "bad sector")),
+            false => self.0.read_at(offset, length),
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
+        self.0.evict_cache(range)
+    }
+}
+
+impl Fixture {
+    fn open_faulty_disk(&self, total_bytes: u64, damaged_name: &'static str) -> Arc<dyn Disk> {
+        let disk = FileDisk::open_unlocked(&self.get_path("data")).unwrap();
+        Arc::new(FaultyDisk { disk, total_bytes, damaged_name })
+    }
+
+    /// Ends or starts an outage of the store `first`.
+    fn set_mounted(&self, is_mounted: bool) {
+        let [mounted, unmounted] = ["first", "unmounted"].map(|it| self.get_path(it));
+        let result = if is_mounted {
+            fs::rename(unmounted, mounted)
+        } else {
+            fs::rename(mounted, unmounted)
+        };
+        result.unwrap()
+    }
+}
+
+#[test]
+fn a_bad_sector_reads_as_damage_of_one_page_and_is_not_copied() {
+    let fixture = Fixture::new();
+    let [page, zeros] = ["x", "\0"].map(|it| it.repeat(PAGE_BYTES));
+    write_shard(&fixture.fill_first_store().0, "shard-2-0", &page.repeat(3));
+    let disk = fixture.open_faulty_disk(u64::MAX, "shard-2-0.moving");
+    let (shards, mut mover) = fixture.start_on(disk, build_owner(), Some("first"));
+    check_error(mover.run_pass(), "bad sector");
+    assert!(read_shard(&shards, "shard-2-0").unwrap() == [&*page, &zeros, &page].concat());
+    assert_eq!(fixture.list_shards("first"), ["shard-0-0", "shard-1-0"]);
+}
+
+#[test]
+fn an_unreadable_list_of_stores_does_not_stop_the_start() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    let disk = fixture.open_faulty_disk(u64::MAX, RECORD_FILE_NAME);
+    let (shards, mut mover) = fixture.start_on(disk, build_owner(), Some("first"));
+    mover.run_pass().unwrap();
+    check_shards(&shards, ["zero", "one"]);
+}
+
+#[test]
+fn neither_the_mover_nor_an_import_uses_the_reserve() {
+    const TOTAL_BYTES: u64 = 160_000;
+    let (fixture, text) = (Fixture::new(), "x".repeat(6000));
+    let (shards, mut mover) = fixture.fill_first_store();
+    (2..40).for_each(|index| write_shard(&shards, &format!("shard-{index}-0"), &text));
+    mover.run_pass().unwrap();
+    let disk = fixture.open_faulty_disk(TOTAL_BYTES, "");
+    let (shards, mut mover) = fixture.start_on(disk.clone(), build_owner(), None);
+    check_error(mover.run_pass(), "data/ has no room for another shard");
+    let (free_bytes, _) = disk.measure_space().unwrap().unwrap();
+    assert!((15_000..21_000).contains(&free_bytes), "{free_bytes}");
+    assert!((2..40).all(|it| read_shard(&shards, &format!("shard-{it}-0")).unwrap() == text));
+    let import = ShardLocations::open_beside_server(disk).unwrap();
+    let result = import.create_object("shard-40-0").unwrap().append_bytes(text.as_bytes());
+    check_error(result, "data/ has no room for another shard");
+
+    let disk = fixture.open_faulty_disk(2 * TOTAL_BYTES, "");
+    fixture.start_on(disk, build_owner(), None).1.run_pass().unwrap();
+    assert_eq!(fixture.list_shards("data").len(), 40);
+}
+
+#[test]
+fn a_removal_finds_an_object_whose_upload_has_failed_after_its_commit() {
+    let fixture = Fixture::new();
+    let (shards, mut mover) = fixture.fill_first_store();
+    write_shard(&shards, "shard-2-0", "two");
+    // The upload fails at this directory. The store then shows the object after all.
+    let path = fixture.get_path("first/shard-2-0");
+    fs::create_dir(&path).unwrap();
+    mover.run_pass().unwrap_err();
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "two")).unwrap();
+    shards.remove_object("shard-2-0").unwrap();
+    assert_eq!(fixture.list_shards("first"), ["shard-0-0", "shard-1-0"]);
+}
+
+#[test]
+fn an_outage_hides_only_the_shards_of_unsealed_segments_also_after_a_restart() {
+    for is_restarted in [false, true] {
+        let fixture = Fixture::new();
+        let (mut shards, mut mover) = fixture.fill_first_store();
+        let store = build_shard_store(shards.clone());
+        let extend_shard = |store: &ShardStore, index| {
+            store.extend_shard(index, Position(0), &[1, 2])?.commit_shard()
+        };
+        extend_shard(&store, SEALED_COUNT).and(mover.run_pass()).unwrap();
+        let revision = shards.get_revision().unwrap();
+        fixture.set_mounted(false);
+        if is_restarted {
+            (shards, mover) = fixture.start_server(Some("first"));
+            mover.run_pass().unwrap_err();
+        }
+        let store = build_shard_store(shards.clone());
+        assert_eq!(store.read_indexes(SEALED_COUNT, Position(0)).unwrap(), None);
+        for index in [SEALED_COUNT, SEALED_COUNT + 1] {
+            extend_shard(&store, index).unwrap();
+            assert_eq!(store.read_indexes(index, Position(0)).unwrap().unwrap(), [1, 2]);
+        }
+        extend_shard(&store, 0).unwrap_err();
+        assert_eq!(shards.get_revision(), None);
+        fixture.set_mounted(true);
+        mover.run_pass().unwrap();
+        assert!(shards.get_revision().is_some_and(|it| is_restarted || it != revision));
+        assert_eq!(fixture.list_shards("first").len(), 4);
+    }
+}
