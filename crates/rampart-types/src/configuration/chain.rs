@@ -1,5 +1,9 @@
 //! Transition certificates, and their verification from the genesis on (M7, M10).
 
+mod retirement;
+
+pub use retirement::ChainRollback;
+
 use super::{Configuration, ConfigurationChange, ConfigurationError};
 use crate::crypto::{QuorumError, QuorumVerifier};
 use crate::{
@@ -55,6 +59,8 @@ pub enum ChainError {
     /// More than `f` members are faulty, or their retired keys are stolen. A client must stop.
     #[error("a quorum has certified two different transitions to configuration {0}")]
     Conflict(ConfigurationNumber),
+    #[error("a resume has voided the transition to configuration {0}")]
+    Void(ConfigurationNumber),
 }
 
 impl ChainError {
@@ -68,6 +74,7 @@ impl ChainError {
             Self::Certificate(_, CertificateError::Quorum(error)) => error.get_reason(),
             Self::Change(..) => "change",
             Self::Conflict(_) => "conflict",
+            Self::Void(_) => "superseded",
         }
     }
 }
