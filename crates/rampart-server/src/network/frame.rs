@@ -63,15 +63,8 @@ pub(super) fn encode_message(
 ) -> OutgoingMessage<SharedMessage> {
     let bytes = protocol::encode_message(message).into_boxed_slice();
     let (byte_count, proposal_part) = (bytes.len(), ProposalPart::for_message(message, class));
-    OutgoingMessage {
-        payload: Arc::new(EncodedMessage {
-            bytes,
-            proposal_part,
-            type_name: message.get_type_name(),
-        }),
-        class,
-        byte_count,
-    }
+    let payload = EncodedMessage { bytes, proposal_part, type_name: message.get_type_name() };
+    OutgoingMessage::new(message, class, Arc::new(payload), byte_count)
 }
 
 /// Appends a frame whose `payload` has at most [`MAX_PAYLOAD_BYTES`].

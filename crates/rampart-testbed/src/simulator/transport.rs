@@ -111,7 +111,7 @@ impl Simulation {
             if !self.scenario.liars.contains_key(&sender) {
                 self.traffic.add_message(message, byte_count, recipients.len());
             }
-            messages.push(OutgoingMessage { payload: Rc::new(payload), class, byte_count });
+            messages.push(OutgoingMessage::new(message, class, Rc::new(payload), byte_count));
             tracing::trace!(?recipients, ?message, "send");
             self.observe_message(sender, message)?;
             if let Some(sent_messages) = self.sent_messages.as_mut().filter(|_| !is_shared) {

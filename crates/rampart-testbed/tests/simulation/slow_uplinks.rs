@@ -59,3 +59,34 @@ fn commits_resume_within_5_seconds_when_the_quorum_needs_a_server_that_has_misse
     let pause = measure_pause_after_absence(scenario, 40, 15).unwrap();
     assert_known_delay("core2-05", pause, MAX_LATENCY, 10);
 }
+
+/// The batches of 16 kB take longer than two rounds, so peers ask for them while they are queued.
+#[test]
+fn a_returning_server_catches_up_while_large_posts_fill_the_uplinks() -> TestResult {
+    const RATE: u64 = 400_000;
+    for seed in 1..4 {
+        let mut scenario = Scenario { seed, ..create_nearby_scenario(4, 0, &[]) };
+        let (committee, mut config) = (scenario.committee, scenario.consensus_config.clone());
+        config.set_upload_rate(committee, RATE);
+        config.round_interval = Duration::from_millis(50);
+        config.light_round_interval = config.round_interval;
+        scenario.server_configs = committee.iter().map(|it| (it, config.clone())).collect();
+        scenario.ledger_config.chunk_bytes = LedgerConfig::compute_chunk_bytes(RATE);
+        scenario.load.events_per_second = 0.1;
+        let mut simulation = Simulation::new(scenario)?;
+        let submit_posts = |simulation: &mut Simulation, seconds: u64| {
+            (0..15 * seconds).try_for_each(|index| {
+                simulation.submit_sized_event(ServerIndex(1 + index as u16 % 3), Some(16_000));
+                simulation.run_for(Duration::from_secs(1) / 15)
+            })
+        };
+        submit_posts(&mut simulation, 4)?;
+        simulation.crash_server(ServerIndex(0), CrashKind::Kill);
+        submit_posts(&mut simulation, 8)?;
+        simulation.start_server(ServerIndex(0))?;
+        submit_posts(&mut simulation, 40)?;
+        let [own, peer] = [0, 1].map(|it| get_view(&simulation, it).get_served_size());
+        assert!(own + 15 >= peer, "seed {seed}: position {own}, and {peer} on a peer");
+    }
+    Ok(())
+}

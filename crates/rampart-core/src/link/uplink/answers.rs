@@ -1,7 +1,7 @@
 //! Queues requests, and selects those that a turn of the scheduler answers.
 
 use super::{Lane, MAX_ANSWERED_REQUEST_COUNT, MAX_REQUEST_BYTES, Peer, UplinkScheduler};
-use crate::protocol::{Message, TrafficClass};
+use crate::protocol::{ConsensusMessage, Message, TrafficClass};
 use rampart_types::ServerIndex;
 
 impl<P: Clone> UplinkScheduler<P> {
@@ -17,6 +17,13 @@ impl<P: Clone> UplinkScheduler<P> {
         byte_count: usize,
     ) -> Option<Message> {
         if byte_count > MAX_REQUEST_BYTES {
+            return None;
+        }
+        // A second copy would delay the next batches, and so cause further requests.
+        if let Some(ConsensusMessage::BatchRequest { header, is_urgent: false }) =
+            request.get_consensus_message()
+            && self.peers[peer.as_usize()].lanes[Lane::OwnBatch as usize].has_batch(header)
+        {
             return None;
         }
         if let Some(request) = self.peers[peer.as_usize()].requests.push_request(class, request) {

@@ -1,6 +1,7 @@
 //! One first-in first-out queue of messages for one peer.
 
-use crate::protocol::TrafficClass;
+use crate::protocol::{ConsensusMessage, Message, TrafficClass};
+use rampart_types::BatchHeader;
 use std::{collections::VecDeque, ops::Range};
 
 /// The size limit of a message in [`Lane::Control`], which is never split.
@@ -25,9 +26,28 @@ pub struct OutgoingMessage<P> {
     pub class: TrafficClass,
     /// The encoded size.
     pub byte_count: usize,
+    /// Identifies a batch that this server broadcasts. See [`build_batch_key`].
+    pub(super) batch_key: Option<u64>,
+}
+
+/// Returns a part of the digest, because every recipient's queue has a copy. A collision only costs
+/// the requester a timeout.
+pub(super) fn build_batch_key(header: &BatchHeader) -> u64 {
+    u64::from_le_bytes(header.digest.0.as_chunks().0[0])
 }
 
 impl<P> OutgoingMessage<P> {
+    /// Returns the queue entry of `message`, whose `payload` has `byte_count` bytes.
+    pub fn new(message: &Message, class: TrafficClass, payload: P, byte_count: usize) -> Self {
+        let batch_key = match (class, message.get_consensus_message()) {
+            (TrafficClass::OwnBatch, Some(ConsensusMessage::Batch(batch))) => {
+                Some(build_batch_key(&BatchHeader::compute(&batch.0)))
+            }
+            _ => None,
+        };
+        Self { payload, class, byte_count, batch_key }
+    }
+
     /// Returns the lane that carries the message.
     pub fn get_lane(&self) -> Lane {
         match self.class {
@@ -67,6 +87,11 @@ impl<P: Clone> LaneQueue<P> {
 
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
+    }
+
+    /// Returns whether the batch `header` is unsent, or partly sent.
+    pub fn has_batch(&self, header: &BatchHeader) -> bool {
+        self.messages.iter().any(|it| it.batch_key == Some(build_batch_key(header)))
     }
 
     /// Appends `message` after dropping the oldest messages above `max_bytes`, and returns their

@@ -27,7 +27,7 @@ struct Driver {
 }
 
 fn build_message(class: TrafficClass, byte_count: usize) -> OutgoingMessage<()> {
-    OutgoingMessage { payload: (), class, byte_count }
+    OutgoingMessage { payload: (), class, byte_count, batch_key: None }
 }
 
 fn build_set(peers: impl IntoIterator<Item = u16>) -> ServerSet {
@@ -570,4 +570,28 @@ fn the_vertices_of_the_longest_granted_rounds_stay_within_any_valid_uplink() {
     let bytes_per_second = byte_count as f64 / driver.now.as_secs_f64();
     assert!(bytes_per_second <= 1.1e6, "regression of daemon/07: {bytes_per_second} B/s");
     assert!(bytes_per_second <= 90_000.0, "known issue daemon/07: {bytes_per_second} B/s");
+}
+
+#[test]
+fn a_spare_request_for_a_batch_that_is_queued_for_its_sender_is_dropped() {
+    let [queued, other] = [1, 2].map(|byte| bytes::Bytes::from(vec![byte; 10_000]));
+    let batch =
+        Message::Consensus(ConsensusMessage::Batch(crate::protocol::Payload(queued.clone())));
+    for (bytes, is_urgent, is_sent, expected_count) in [
+        (&queued, false, false, 0),
+        (&queued, true, false, 1),
+        (&queued, false, true, 1),
+        (&other, false, false, 1),
+    ] {
+        let mut driver = Driver { are_machines_paused: true, ..Driver::new() };
+        let messages = [OutgoingMessage::new(&batch, TrafficClass::OwnBatch, (), 10_000)];
+        driver.scheduler.push_messages(driver.now, build_set(1..400), &messages);
+        driver.run_for(Duration::from_secs(is_sent.into()));
+        let header = rampart_types::BatchHeader::compute(bytes);
+        let request = Message::Consensus(ConsensusMessage::BatchRequest { header, is_urgent });
+        let class = request.get_reply_class().unwrap();
+        driver.scheduler.push_request(ServerIndex(1), class, request, 40);
+        driver.run_for(Duration::from_secs(1));
+        assert_eq!(driver.answer_count, expected_count, "urgent {is_urgent}, sent {is_sent}");
+    }
 }
