@@ -1,21 +1,40 @@
 //! An [`ObjectStore`] on a prefix of an S3 bucket. Each object takes one `PUT`.
 
+#[cfg(test)]
+mod tests;
+
 use super::UploadSettings;
 use super::credentials::{read_credentials, read_variable};
 use anyhow::{Context as _, anyhow, ensure};
+use bytes::Bytes;
+use http_body::Frame;
+use http_body_util::StreamBody;
 use parking_lot::Mutex;
 use rampart_core::ledger::{ObjectStore, ObjectWriter};
-use reqwest::blocking::{Body, Client, RequestBuilder, Response};
-use reqwest::{StatusCode, Url, header::RANGE};
-use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
-use std::io::{self, ErrorKind, Read, Seek, Write};
+use reqwest::header::{CONTENT_LENGTH, RANGE};
+use reqwest::{Body, Client, RequestBuilder, Response, StatusCode, Url};
+use rusty_s3::actions::{ListObjectsV2, ListObjectsV2Response};
+use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use std::io::{self, ErrorKind, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 use std::{collections::BTreeSet, fs::File, ops::Range, path::PathBuf, sync::Arc};
+use tokio::{runtime::Runtime, sync::Notify, time::timeout};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A request may take this long, and the time of its bytes at [`MIN_BYTES_PER_SECOND`].
-const BASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request of any size fails once no byte has moved for this long.
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The bytes of an upload that wait in the socket's buffer make no visible progress.
+const UPLOAD_TIMEOUT_FACTOR: u32 = 2;
 const MIN_BYTES_PER_SECOND: u64 = 20_000;
+const UPLOAD_PART_BYTES: u64 = 64 << 10;
+/// A server has other sources for a read, and its threads repeat their work by themselves.
+const SERVER_RETRY_DURATION: Duration = Duration::from_millis(500);
+/// A command would lose its progress.
+const COMMAND_RETRY_DURATION: Duration = Duration::from_secs(90);
+/// With a doubling delay, the attempts span at least 25 s.
+const MAX_ATTEMPT_COUNT: u32 = 9;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After a failure of the connection, calls fail at once for this long and block no thread.
 const FAILURE_DURATION: Duration = Duration::from_secs(1);
 /// It only has to cover the start of a request, and the error of the clock.
@@ -43,6 +62,11 @@ pub(super) struct S3Location {
 #[derive(Clone)]
 pub(super) struct S3Store {
     client: Client,
+    /// Has no thread: the callers drive it.
+    runtime: Arc<Runtime>,
+    inactivity_timeout: Duration,
+    /// No attempt starts later than this after the first.
+    retry_duration: Duration,
     bucket: Arc<Bucket>,
     location: Arc<S3Location>,
     upload: Option<UploadSettings>,
@@ -55,14 +79,6 @@ struct S3Writer {
     name: String,
     file: File,
     bytes_per_second: u64,
-}
-
-/// Leaves the rest of the uplink to consensus.
-struct PacedReader {
-    file: File,
-    bytes_per_second: u64,
-    started_at: Instant,
-    byte_count: u64,
 }
 
 pub(super) fn parse_endpoint(text: &str) -> anyhow::Result<Url> {
@@ -100,6 +116,12 @@ impl S3Store {
         let bucket = Bucket::new(endpoint, style, location.bucket.clone(), region);
         Ok(Self {
             client: builder.build().map_err(convert_error)?,
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?.into(),
+            inactivity_timeout: INACTIVITY_TIMEOUT,
+            retry_duration: match upload {
+                Some(_) => SERVER_RETRY_DURATION,
+                None => COMMAND_RETRY_DURATION,
+            },
             bucket: bucket.map_err(convert_error)?.into(),
             location: location.clone().into(),
             upload,
@@ -116,31 +138,127 @@ impl S3Store {
         format!("{}{name}", self.location.prefix)
     }
 
-    /// Returns a successful response. A missing object is [`ErrorKind::NotFound`], and a range
-    /// beyond its end is [`ErrorKind::UnexpectedEof`].
-    fn send_request(&self, request: RequestBuilder, byte_count: u64) -> io::Result<Response> {
+    /// Repeats `attempt` while the endpoint is busy or silent, or its reply is incomplete.
+    fn run_with_retries<T>(
+        &self,
+        mut attempt: impl AsyncFnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        use ErrorKind::{ConnectionAborted, NotConnected, ResourceBusy};
         if let Some((failed_at, message)) = &*self.last_failure.lock()
             && failed_at.elapsed() < FAILURE_DURATION
         {
-            return Err(io::Error::other(message.clone()));
+            return Err(io::Error::new(NotConnected, message.clone()));
         }
-        let timeout = BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
-        let response = request.timeout(timeout).send().map_err(|error| {
-            // The URL has the key's ID and a signature.
-            let error = anyhow!(error.without_url());
-            let message = format!("the endpoint does not answer: {}", error.root_cause());
-            *self.last_failure.lock() = Some((Instant::now(), message.clone()));
-            io::Error::other(message)
+        let (started_at, mut attempt_count) = (Instant::now(), 0);
+        loop {
+            let error = match self.runtime.block_on(attempt()) {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let delay = MIN_RETRY_DELAY * (1 << attempt_count);
+            attempt_count += 1;
+            if !matches!(error.kind(), ConnectionAborted | NotConnected | ResourceBusy)
+                || attempt_count == MAX_ATTEMPT_COUNT
+                || started_at.elapsed() + delay > self.retry_duration
+            {
+                if error.kind() == NotConnected {
+                    *self.last_failure.lock() = Some((Instant::now(), error.to_string()));
+                }
+                return Err(error);
+            }
+            std::thread::sleep(delay);
+        }
+    }
+
+    /// Returns a successful response. A missing object is [`ErrorKind::NotFound`], and a range
+    /// beyond its end is [`ErrorKind::UnexpectedEof`]. The body of an upload signals `progress`.
+    async fn send_request(
+        &self,
+        request: RequestBuilder,
+        progress: Option<&Notify>,
+    ) -> io::Result<Response> {
+        let wait_for_silence = async {
+            let Some(progress) = progress else {
+                return tokio::time::sleep(self.inactivity_timeout).await;
+            };
+            let duration = self.inactivity_timeout * UPLOAD_TIMEOUT_FACTOR;
+            while timeout(duration, progress.notified()).await.is_ok() {}
+        };
+        let result = tokio::select! {
+            result = request.send() => result.map_err(describe_root_cause),
+            () = wait_for_silence => Err("timed out".to_owned()),
+        };
+        let response = result.map_err(|cause| {
+            io::Error::new(
+                ErrorKind::NotConnected,
+                format!("the endpoint does not answer: {cause}"),
+            )
         })?;
-        if response.status().is_success() { Ok(response) } else { Err(describe_refusal(response)) }
+        let (status, mut body) = (response.status(), Vec::new());
+        if status.is_success() {
+            return Ok(response);
+        }
+        // The status suffices if the body is incomplete.
+        _ = self.read_body(response, MAX_ERROR_BYTES, &mut body).await;
+        Err(describe_refusal(status, &String::from_utf8_lossy(&body)))
+    }
+
+    /// Appends to `bytes` until it has `max_bytes`. An error keeps what has arrived.
+    async fn read_body(
+        &self,
+        mut response: Response,
+        max_bytes: u64,
+        bytes: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        while let remaining_bytes @ 1.. = max_bytes - bytes.len() as u64 {
+            let result = (timeout(self.inactivity_timeout, response.chunk()).await)
+                .map_or(Err("timed out".to_owned()), |it| it.map_err(describe_root_cause));
+            let part = result.map_err(|cause| {
+                let message = format!("the reply is incomplete: {cause}");
+                io::Error::new(ErrorKind::ConnectionAborted, message)
+            })?;
+            let Some(part) = part else { break };
+            bytes.extend(&part[..remaining_bytes.min(part.len() as u64) as usize]);
+        }
+        Ok(())
+    }
+
+    /// Continues the read of `offsets` after `bytes`. Returns `false` if the reply has broken off
+    /// after some progress.
+    async fn continue_read(
+        &self,
+        key: &str,
+        offsets: &Range<u64>,
+        bytes: &mut Vec<u8>,
+    ) -> io::Result<bool> {
+        let credentials = self.read_credentials()?;
+        let url = self.bucket.get_object(credentials.as_ref(), key).sign(SIGNATURE_LIFETIME);
+        let (old_length, start) = (bytes.len(), offsets.start + bytes.len() as u64);
+        let range = match offsets.end {
+            u64::MAX => format!("bytes={start}-"),
+            end => format!("bytes={start}-{}", end.max(start + 1) - 1),
+        };
+        let response = self.send_request(self.client.get(url).header(RANGE, range), None).await?;
+        let is_range = response.status() == StatusCode::PARTIAL_CONTENT;
+        if !is_range && offsets.start > 0 {
+            return Err(io::Error::other("the endpoint ignores the Range header"));
+        } else if !is_range {
+            bytes.clear();
+        }
+        match self.read_body(response, offsets.end - offsets.start, bytes).await {
+            Err(_) if is_range && bytes.len() > old_length => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 }
 
+fn describe_root_cause(error: reqwest::Error) -> String {
+    // The URL has the key's ID and a signature.
+    anyhow!(error.without_url()).root_cause().to_string()
+}
+
 /// Quotes only the code, because the rest of the body can repeat the credentials.
-fn describe_refusal(response: Response) -> io::Error {
-    let status = response.status();
-    let body = read_body(response, MAX_ERROR_BYTES).unwrap_or_default();
-    let body = String::from_utf8_lossy(&body);
+fn describe_refusal(status: StatusCode, body: &str) -> io::Error {
     let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
     let code =
         code.map(|it| it.0).filter(|it| it.len() <= 64 && it.chars().all(char::is_alphanumeric));
@@ -157,40 +275,34 @@ fn describe_refusal(response: Response) -> io::Error {
             ErrorKind::PermissionDenied,
             "; check the credentials, their permissions and the clock",
         ),
-        _ if status.is_server_error() => (ErrorKind::Other, ""),
+        (StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT, _)
+        | (_, "RequestTimeout") => (ErrorKind::ResourceBusy, ""),
+        _ if status.is_server_error() => (ErrorKind::ResourceBusy, ""),
         _ => (ErrorKind::Other, "; check endpoint, region and addressing"),
     };
     io::Error::new(kind, format!("HTTP status {} ({code}){advice}", status.as_u16()))
 }
 
-fn read_body(response: Response, max_bytes: u64) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    response.take(max_bytes).read_to_end(&mut bytes).map_err(|error| {
-        io::Error::other(format!("the reply is incomplete: {}", anyhow!(error).root_cause()))
-    })?;
-    Ok(bytes)
+/// The parser requires Amazon's XML namespace, whereas other providers declare their own or none.
+fn parse_listing(body: &str) -> io::Result<ListObjectsV2Response> {
+    const START_TAG: &str = r#"<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">"#;
+    let parts = body.split_once("<ListBucketResult").and_then(|(_, rest)| rest.split_once('>'));
+    (parts.and_then(|(_, rest)| ListObjectsV2::parse_response(&format!("{START_TAG}{rest}")).ok()))
+        .ok_or_else(|| io::Error::other("the reply is no S3 listing; check endpoint"))
 }
 
 impl ObjectStore for S3Store {
     fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>> {
-        let (credentials, key) = (self.read_credentials()?, self.format_key(name));
-        let url = self.bucket.get_object(credentials.as_ref(), &key).sign(SIGNATURE_LIFETIME);
-        let (length, range) = match offsets {
-            Range { start, end: u64::MAX } => (0, format!("bytes={start}-")),
-            Range { start, end } => {
-                (end - start, format!("bytes={start}-{}", end.max(start + 1) - 1))
-            }
-        };
-        match self.send_request(self.client.get(url).header(RANGE, range), length) {
-            Ok(response)
-                if response.status() != StatusCode::PARTIAL_CONTENT && offsets.start > 0 =>
+        let (key, mut bytes) = (self.format_key(name), Vec::new());
+        loop {
+            match self
+                .run_with_retries(async || self.continue_read(&key, &offsets, &mut bytes).await)
             {
-                Err(io::Error::other("the endpoint ignores the Range header"))
+                Ok(false) => {}
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
+                _ => return Ok(Some(bytes)),
             }
-            Ok(response) => read_body(response, offsets.end - offsets.start).map(Some),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(Vec::new())),
-            Err(error) => Err(error),
         }
     }
 
@@ -207,7 +319,8 @@ impl ObjectStore for S3Store {
     fn remove_object(&self, name: &str) -> io::Result<()> {
         let (credentials, key) = (self.read_credentials()?, self.format_key(name));
         let url = self.bucket.delete_object(credentials.as_ref(), &key).sign(SIGNATURE_LIFETIME);
-        match self.send_request(self.client.delete(url), 0) {
+        let request = async || self.send_request(self.client.delete(url.clone()), None).await;
+        match self.run_with_retries(request) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => Ok(()),
         }
@@ -220,11 +333,12 @@ impl ObjectStore for S3Store {
         action.with_delimiter("/");
         let mut tokens = BTreeSet::new();
         while tokens.len() < MAX_LISTING_PAGE_COUNT {
-            let response =
-                self.send_request(self.client.get(action.sign(SIGNATURE_LIFETIME)), 0)?;
-            let body = read_body(response, MAX_LISTING_BYTES)?;
-            let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&body))
-                .map_err(|_| io::Error::other("the reply is no S3 listing; check endpoint"))?;
+            let page = self.run_with_retries(async || {
+                let request = self.client.get(action.sign(SIGNATURE_LIFETIME));
+                let (response, mut body) = (self.send_request(request, None).await?, Vec::new());
+                self.read_body(response, MAX_LISTING_BYTES, &mut body).await?;
+                parse_listing(&String::from_utf8_lossy(&body))
+            })?;
             let keys =
                 page.contents.iter().filter_map(|it| it.key.strip_prefix(&self.location.prefix));
             // Some tools create an object for a prefix itself.
@@ -248,70 +362,40 @@ impl ObjectWriter for S3Writer {
 
     fn commit_object(self: Box<Self>) -> io::Result<()> {
         let Self { store, name, mut file, bytes_per_second } = *self;
-        let length = file.stream_position()?;
-        file.rewind()?;
+        let (length, file) = (file.stream_position()?, Arc::new(file));
         let (credentials, key) = (store.read_credentials()?, store.format_key(&name));
         let url = store.bucket.put_object(credentials.as_ref(), &key).sign(SIGNATURE_LIFETIME);
-        let reader =
-            PacedReader { file, bytes_per_second, started_at: Instant::now(), byte_count: 0 };
-        store
-            .send_request(store.client.put(url).body(Body::sized(reader, length)), length)
-            .map(drop)
+        store.run_with_retries(async || {
+            let progress = Arc::new(Notify::new());
+            let body = build_paced_body(file.clone(), length, bytes_per_second, progress.clone());
+            let request = store.client.put(url.clone()).header(CONTENT_LENGTH, length).body(body);
+            store.send_request(request, Some(&progress)).await.map(drop)
+        })
     }
 }
 
-impl Read for PacedReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let due = Duration::from_secs_f64(self.byte_count as f64 / self.bytes_per_second as f64);
-        std::thread::sleep(due.saturating_sub(self.started_at.elapsed()));
-        self.file.read(buffer).inspect(|length| self.byte_count += *length as u64)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::io::{BufRead, BufReader};
-    use std::net::TcpListener;
-
-    /// Returns the error of a read from a server that sends `reply`, with the request in place of `REQUEST`.
-    fn read_error(reply: &'static str) -> io::Error {
-        let (listener, file) =
-            (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::NamedTempFile::new().unwrap());
-        std::fs::write(&file, "aws_access_key_id=SECRETID\naws_secret_access_key=SECRETKEY")
-            .unwrap();
-        let location = S3Location {
-            bucket: "bucket".to_owned(),
-            endpoint: format!("http://{}", listener.local_addr().unwrap()).parse().ok(),
-            credentials_file: Some(file.path().into()),
-            ..S3Location::default()
-        };
-        std::thread::spawn(move || {
-            let (mut stream, _) = listener.accept().unwrap();
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-            let request: String = lines.take_while(|line| !line.is_empty()).collect();
-            assert!(request.contains("SECRETID"));
-            stream.write_all(reply.replace("REQUEST", &request).as_bytes()).unwrap();
-        });
-        S3Store::new(&location, None).unwrap().read_object("shard-0-0", 5..10).unwrap_err()
-    }
-
-    #[test]
-    fn each_failure_has_its_cause_and_no_credentials() {
-        for (reply, expected) in [
-            ("HTTP/1.1 507 X\r\n\r\n<Code>XMinioStorageFull</Code>REQUEST", "the store is full"),
-            ("HTTP/1.1 403 X\r\n\r\n<Code>QuotaExceeded</Code>", "the store is full"),
-            ("HTTP/1.1 403 X\r\n\r\n<Code>REQUEST</Code>", "check the credentials"),
-            ("HTTP/1.1 404 X\r\n\r\n<html>REQUEST</html>", "check endpoint"),
-            ("HTTP/1.1 307 X\r\nLocation: /\r\n\r\n", "HTTP status 307"),
-            ("HTTP/1.1 200 X\r\n\r\n0123456789", "ignores the Range header"),
-            ("HTTP/1.1 206 X\r\nContent-Length: 5\r\n\r\n56", "reply is incomplete"),
-            ("", "does not answer"),
-        ] {
-            let error = read_error(reply);
-            let message = format!("{error} {error:?}");
-            assert!(message.contains(expected) && !message.contains("SECRET"), "{message}");
-            assert_eq!(error.kind() == ErrorKind::StorageFull, expected.contains("full"));
+/// Leaves the rest of the uplink to consensus, and signals `progress` for each part.
+fn build_paced_body(
+    file: Arc<File>,
+    length: u64,
+    bytes_per_second: u64,
+    progress: Arc<Notify>,
+) -> Body {
+    let started_at = tokio::time::Instant::now();
+    let read_part = move |offset: u64| {
+        let (file, progress) = (file.clone(), progress.clone());
+        async move {
+            let due_at =
+                started_at + Duration::from_secs_f64(offset as f64 / bytes_per_second as f64);
+            // A timer would wait for the next millisecond.
+            if tokio::time::Instant::now() < due_at {
+                tokio::time::sleep_until(due_at).await;
+            }
+            progress.notify_one();
+            let mut bytes = vec![0; UPLOAD_PART_BYTES.min(length - offset) as usize];
+            file.read_exact_at(&mut bytes, offset).map(|()| Frame::data(Bytes::from(bytes)))
         }
-    }
+    };
+    let offsets = futures::stream::iter((0..length).step_by(UPLOAD_PART_BYTES as usize));
+    Body::wrap(StreamBody::new(futures::StreamExt::then(offsets, read_part)))
 }
