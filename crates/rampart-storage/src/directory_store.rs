@@ -24,10 +24,16 @@ struct FileWriter {
     is_committed: bool,
 }
 
+/// Returns whether `name` has the form `OBJECT.INDEX.tmp` of [`create_temporary_file`].
+fn is_temporary_name(name: &str) -> bool {
+    let parts = name.strip_suffix(TEMPORARY_SUFFIX).and_then(|it| it.rsplit_once('.'));
+    parts.is_some_and(|(_, writer_index)| writer_index.parse::<u64>().is_ok())
+}
+
 /// Removes the unfinished objects of earlier processes whose names start with one of `prefixes`.
 pub fn remove_temporary_objects(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
     let is_selected = |name: &String| {
-        name.ends_with(TEMPORARY_SUFFIX) && prefixes.iter().any(|prefix| name.starts_with(prefix))
+        is_temporary_name(name) && prefixes.iter().any(|prefix| name.starts_with(prefix))
     };
     disk.list_files()?
         .into_keys()
@@ -97,7 +103,7 @@ impl ObjectStore for DirectoryStore {
             .0
             .list_files()?
             .into_keys()
-            .filter(|name| name.starts_with(prefix) && !name.ends_with(TEMPORARY_SUFFIX))
+            .filter(|name| name.starts_with(prefix) && !is_temporary_name(name))
             .collect())
     }
 }

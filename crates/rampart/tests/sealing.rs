@@ -1,5 +1,7 @@
 //! Real servers seal segments, and join from snapshots.
 
+#[path = "sealing/exports.rs"]
+mod exports;
 #[path = "sealing/orders.rs"]
 mod orders;
 #[path = "sealing/s3.rs"]

@@ -92,14 +92,19 @@ pub(super) fn get_status(api: &Api) -> Reply {
 fn get_history_status(api: &Api) -> HistoryStatus {
     let (state, ledger) = (api.handle.get_control_state(), api.handle.get_ledger_status());
     let seals = state.as_ref().map(|state| state.get_seals());
+    let sealed_segment_count = seals.map_or(0, |it| it.get_sealed_segment_count());
+    let exported_count = match api.handle.get_config().export_url {
+        Some(_) => api.handle.0.health.export.get_stored_count(),
+        None => sealed_segment_count,
+    };
     HistoryStatus {
-        sealed_segment_count: seals.map_or(0, |it| it.get_sealed_segment_count()),
+        sealed_segment_count,
         sealed_position: seals.map(|it| it.get_sealed_size()).unwrap_or_default(),
         encoded_position: ledger.sealing.encoded_size,
         first_indexed_position: api.handle.get_log_reader().get_first_position(),
         missing_table_position: ledger.joining.missing_table_size,
         unmoved_shard_count: api.handle.0.health.shard_store.get_pending_count(),
-        unexported_segment_count: api.handle.0.health.export.get_pending_count(),
+        unexported_segment_count: sealed_segment_count.saturating_sub(exported_count),
         snapshot: ledger.joining.snapshot,
     }
 }

@@ -2,28 +2,35 @@
 //! binary pages, each after its length as a `u32`.
 
 mod exporter;
+mod inventory;
+mod source;
 
 pub(super) use exporter::Exporter;
 
-use super::transfer::{ObjectReader, ObjectSink};
+use super::transfer::ObjectReader;
 use flate2::{Compression, bufread::GzDecoder, write::GzEncoder};
 use rampart_core::ledger::ObjectStore;
 use rampart_types::api::{ConfigurationsReply, EntryPage, MAX_STRIPE_PAGE_BYTES};
-use rampart_types::{Day, Position, Transition, day_proof::DayProof, encode};
+use rampart_types::{Day, Federation, Position, Transition, day_proof::DayProof, encode};
 use std::io::{self, BufRead, Read, Write};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 const EXPORT_VERSION: u8 = 1;
 const SEGMENT_PREFIX: &str = "segment-";
 const DAY_PROOF_PREFIX: &str = "day-proof-";
 const GENESIS_NAME: &str = "genesis.json";
 const CHAIN_NAME: &str = "configurations.json";
+/// Holds the last position of the export in decimal, so that a copy without the newest segments fails.
+const LAST_POSITION_NAME: &str = "last-position";
+/// Each object of an export starts with one of these.
+pub(super) const OBJECT_PREFIXES: [&str; 5] =
+    [SEGMENT_PREFIX, DAY_PROOF_PREFIX, GENESIS_NAME, CHAIN_NAME, LAST_POSITION_NAME];
 /// The entries of a page, its proof and its certificate.
 const MAX_FRAME_BYTES: usize = MAX_STRIPE_PAGE_BYTES + (1 << 20);
-const MAX_CHAIN_BYTES: u64 = 256 << 20;
-const MAX_DAY_PROOF_BYTES: u64 = 16 << 20;
+/// The limit on each object other than a segment.
+const MAX_METADATA_BYTES: u64 = 256 << 20;
 
-/// `segment-FIRST-LAST-REVISION.gz`. An object never changes under its name.
+/// `segment-FIRST-LAST-REVISION.gz`. The name does not show which branch of the log the object holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentName {
     pub first_position: Position,
@@ -35,13 +42,12 @@ pub struct SegmentName {
 /// Decodes the pages of one segment, and verifies none.
 pub struct SegmentReader<R>(GzDecoder<R>);
 
-struct SegmentWriter(GzEncoder<ObjectSink>);
+struct SegmentWriter<W: Write>(GzEncoder<W>);
 
 /// Reads an export, best in ascending order. Its server may be writing.
 pub struct ExportReader {
     store: Arc<dyn ObjectStore>,
-    /// By last position.
-    names: BTreeMap<Position, SegmentName>,
+    names: BTreeSet<SegmentName>,
     /// The open segment, and the first position of the page that was read last.
     cursor: Option<(SegmentName, SegmentReader<ObjectReader>, Option<EntryPage>)>,
 }
@@ -62,8 +68,22 @@ impl SegmentName {
         (parsed.to_string() == name).then_some(parsed)
     }
 
-    fn list_stored(store: &dyn ObjectStore) -> io::Result<impl Iterator<Item = Self> + use<>> {
-        Ok(store.list_objects(SEGMENT_PREFIX)?.into_iter().filter_map(|name| Self::parse(&name)))
+    fn list_stored(store: &dyn ObjectStore) -> io::Result<BTreeSet<Self>> {
+        Ok(store.list_objects(SEGMENT_PREFIX)?.iter().filter_map(|it| Self::parse(it)).collect())
+    }
+
+    /// Returns the range of the names whose first position is among `positions`.
+    fn build_range(positions: RangeInclusive<Position>) -> RangeInclusive<Self> {
+        let build_name = |first_position, value| Self {
+            first_position,
+            last_position: Position(value),
+            revision: value,
+        };
+        build_name(*positions.start(), 0)..=build_name(*positions.end(), u64::MAX)
+    }
+
+    fn open_object(&self, store: &Arc<dyn ObjectStore>) -> io::Result<SegmentReader<ObjectReader>> {
+        SegmentReader::new(ObjectReader::new(store.clone(), &self.to_string()))
     }
 }
 
@@ -104,10 +124,9 @@ impl<R: BufRead> SegmentReader<R> {
     }
 }
 
-impl SegmentWriter {
-    fn create(store: &dyn ObjectStore, name: &SegmentName) -> io::Result<Self> {
+impl<W: Write> SegmentWriter<W> {
+    fn new(sink: W) -> io::Result<Self> {
         // Most bytes are keys and signatures, so higher levels gain little.
-        let sink = ObjectSink(store.create_object(&name.to_string())?);
         let mut encoder = GzEncoder::new(sink, Compression::fast());
         encoder.write_all(&[EXPORT_VERSION]).map(|()| Self(encoder))
     }
@@ -116,49 +135,79 @@ impl SegmentWriter {
         self.0.write_all(&encode(&encode(page)))
     }
 
-    fn commit_segment(self) -> io::Result<()> {
-        self.0.finish()?.0.commit_object()
+    fn finish_segment(self) -> io::Result<W> {
+        self.0.finish()
     }
 }
 
 impl ExportReader {
     /// Lists the segments of `store`.
     pub fn open(store: Arc<dyn ObjectStore>) -> io::Result<Self> {
-        let names: Vec<_> = SegmentName::list_stored(&*store)?.collect();
-        Ok(Self::with_names(store, names))
+        Ok(Self { names: SegmentName::list_stored(&*store)?, store, cursor: None })
     }
 
-    fn with_names(
-        store: Arc<dyn ObjectStore>,
-        names: impl IntoIterator<Item = SegmentName>,
-    ) -> Self {
-        Self {
-            store,
-            names: names.into_iter().map(|it| (it.last_position, it)).collect(),
-            cursor: None,
-        }
+    /// Lists the segments again.
+    pub fn refresh_names(&mut self) -> io::Result<()> {
+        Self::open(self.store.clone()).map(|this| *self = this)
+    }
+
+    /// Returns the objects that start at one of `positions`, in ascending order.
+    pub fn list_segments(&self, positions: RangeInclusive<Position>) -> Vec<SegmentName> {
+        self.names.range(SegmentName::build_range(positions)).copied().collect()
     }
 
     /// Returns the last position of the newest segment, or 0.
     pub fn get_last_position(&self) -> Position {
-        self.names.keys().next_back().copied().unwrap_or_default()
+        self.names.last().map(|name| name.last_position).unwrap_or_default()
+    }
+
+    /// Returns `None` if the object `name` is missing, and an error if it is damaged or unreachable.
+    fn read_metadata<T, E: fmt::Display>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(&[u8]) -> Result<T, E>,
+    ) -> io::Result<Option<T>> {
+        let bytes = (self.store.read_object(name, 0..MAX_METADATA_BYTES)).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read {name}: {error}"))
+        })?;
+        let result = bytes.map(|bytes| parse(&bytes)).transpose();
+        result.map_err(|error| build_format_error(format_args!("{name} is invalid: {error}")))
+    }
+
+    /// Returns the federation of the export's own genesis file.
+    pub fn read_federation(&self) -> io::Result<Federation> {
+        self.read_metadata(GENESIS_NAME, |it| Federation::from_json(&String::from_utf8_lossy(it)))?
+            .ok_or_else(|| io::Error::other(format!("{GENESIS_NAME} is missing")))
     }
 
     /// Returns the unverified chain of configurations.
     pub fn read_chain(&self) -> io::Result<Vec<Transition>> {
-        let bytes = self.store.read_object(CHAIN_NAME, 0..MAX_CHAIN_BYTES)?;
-        let bytes = bytes.ok_or_else(|| io::Error::other(format!("{CHAIN_NAME} is missing")))?;
-        let chain: ConfigurationsReply = serde_json::from_slice(&bytes).map_err(|error| {
-            build_format_error(format_args!("{CHAIN_NAME} is invalid: {error}"))
-        })?;
-        Ok(chain.configurations)
+        self.read_metadata(CHAIN_NAME, |it| serde_json::from_slice::<ConfigurationsReply>(it))?
+            .map(|chain| chain.configurations)
+            .ok_or_else(|| io::Error::other(format!("{CHAIN_NAME} is missing")))
     }
 
-    /// Returns the unverified proof of `day`, or `None` if it is missing or no proof.
+    /// Returns the position that the export had reached, or `None` if its server has stated none.
+    pub fn read_stated_position(&self) -> io::Result<Option<Position>> {
+        let parse = |bytes: &[u8]| {
+            let text = String::from_utf8_lossy(bytes);
+            let number = text.strip_suffix('\n').and_then(|it| it.parse().ok());
+            number.map(Position).ok_or("expected a line with a position")
+        };
+        self.read_metadata(LAST_POSITION_NAME, parse)
+    }
+
+    /// Returns the unverified proof of `day`, or `None` if it is missing.
     pub fn read_day_proof(&self, day: Day) -> io::Result<Option<DayProof>> {
-        let bytes =
-            self.store.read_object(&format!("{DAY_PROOF_PREFIX}{day}"), 0..MAX_DAY_PROOF_BYTES)?;
-        Ok(bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()))
+        self.read_metadata(&format!("{DAY_PROOF_PREFIX}{day}"), borsh::from_slice)
+    }
+
+    /// Opens one object. The error for a missing one is [`io::ErrorKind::NotFound`].
+    pub fn open_segment(
+        &self,
+        name: &SegmentName,
+    ) -> io::Result<SegmentReader<impl BufRead + use<>>> {
+        name.open_object(&self.store)
     }
 
     /// Returns the unverified page that starts at `position`, or else the last one before it.
@@ -166,7 +215,7 @@ impl ExportReader {
         match self.read_listed_page(position) {
             // An erasure has replaced the object, or the export has grown.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                *self = Self::open(self.store.clone())?;
+                self.refresh_names()?;
                 self.read_listed_page(position)
             }
             result => result,
@@ -174,8 +223,8 @@ impl ExportReader {
     }
 
     fn read_listed_page(&mut self, position: Position) -> io::Result<EntryPage> {
-        let name = self.names.range(position..).next().map(|(_, name)| *name);
-        let Some(name) = name.filter(|it| it.first_position <= position) else {
+        let name = self.names.range(SegmentName::build_range(Position(0)..=position)).next_back();
+        let Some(name) = name.copied().filter(|it| it.last_position >= position) else {
             let message = format!("the export has no segment with position {position}");
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         };
@@ -191,8 +240,7 @@ impl ExportReader {
         let (mut reader, mut next_page) = match cursor {
             Some((_, reader, page)) => (reader, page),
             None => {
-                let source = ObjectReader::new(self.store.clone(), &name.to_string());
-                let mut reader = SegmentReader::new(source)?;
+                let mut reader = name.open_object(&self.store)?;
                 let page = reader.read_page()?;
                 (reader, page)
             }

@@ -33,6 +33,7 @@ const UPLINK_DIVISOR: u64 = 4;
 pub(crate) struct StoreReport {
     error: Mutex<Option<String>>,
     pending_count: AtomicU64,
+    stored_count: AtomicU64,
 }
 
 /// The wait after a failed pass, which doubles until one succeeds.
@@ -44,7 +45,20 @@ impl StoreReport {
         self.error.lock().clone()
     }
 
-    /// Returns the number of shards or segments that the store lacks.
+    fn set_error(&self, error: Option<String>) {
+        *self.error.lock() = error
+    }
+
+    /// Returns the number of sealed segments that the export is known to have.
+    pub fn get_stored_count(&self) -> u64 {
+        self.stored_count.load(Relaxed)
+    }
+
+    fn set_stored_count(&self, count: u64) {
+        self.stored_count.store(count, Relaxed)
+    }
+
+    /// Returns the number of shards that the store lacks.
     pub fn get_pending_count(&self) -> u64 {
         self.pending_count.load(Relaxed)
     }
@@ -57,13 +71,18 @@ impl StoreReport {
 impl RetryDelay {
     /// Reports `result`, sleeps after an error, and returns whether it was a success.
     fn handle_result(&mut self, result: io::Result<()>, report: &StoreReport) -> bool {
-        *report.error.lock() = result.as_ref().err().map(io::Error::to_string);
-        self.0 = match result {
-            Ok(()) => Duration::ZERO,
-            Err(_) => (2 * self.0).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+        report.set_error(result.as_ref().err().map(io::Error::to_string));
+        std::thread::sleep(self.update_delay(result.is_ok()));
+        result.is_ok()
+    }
+
+    /// Returns the wait after a pass.
+    fn update_delay(&mut self, is_success: bool) -> Duration {
+        self.0 = match is_success {
+            true => Duration::ZERO,
+            false => (2 * self.0).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
         };
-        std::thread::sleep(self.0);
-        self.0.is_zero()
+        self.0
     }
 }
 

@@ -16,8 +16,12 @@ pub(super) struct ObjectReader {
     buffer: io::Cursor<Vec<u8>>,
 }
 
-/// Appends to an object.
-pub(super) struct ObjectSink(pub Box<dyn ObjectWriter>);
+/// Appends to an object, which it reads back after the commit.
+pub(super) struct ObjectSink {
+    writer: Box<dyn ObjectWriter>,
+    hasher: blake3::Hasher,
+    reader: ObjectReader,
+}
 
 impl ObjectReader {
     pub fn new(store: Arc<dyn ObjectStore>, name: &str) -> Self {
@@ -52,9 +56,29 @@ impl Read for ObjectReader {
     }
 }
 
+impl ObjectSink {
+    pub fn create(store: &Arc<dyn ObjectStore>, name: &str) -> io::Result<Self> {
+        let (writer, reader) = (store.create_object(name)?, ObjectReader::new(store.clone(), name));
+        Ok(Self { writer, hasher: blake3::Hasher::new(), reader })
+    }
+
+    /// Durably stores the object, and fails unless the store then returns the same bytes.
+    pub fn commit_object(mut self) -> io::Result<()> {
+        self.writer.commit_object()?;
+        let mut stored_hasher = blake3::Hasher::new();
+        copy_parts(&mut self.reader, &mut stored_hasher)?;
+        if stored_hasher.finalize() != self.hasher.finalize() {
+            let name = self.reader.name;
+            return Err(io::Error::other(format!("{name} differs when it is read back")));
+        }
+        Ok(())
+    }
+}
+
 impl Write for ObjectSink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.append_bytes(bytes).map(|()| bytes.len())
+        self.hasher.update(bytes);
+        self.writer.append_bytes(bytes).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -62,19 +86,14 @@ impl Write for ObjectSink {
     }
 }
 
-/// Passes each part of `source` to `visit`, and returns the hash of all.
-fn hash_parts(
-    mut source: impl BufRead,
-    mut visit: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<blake3::Hash> {
-    let mut hasher = blake3::Hasher::new();
+/// Unlike [`io::copy`], it makes one write for each read.
+fn copy_parts(mut source: impl BufRead, target: &mut impl Write) -> io::Result<()> {
     while let bytes @ [_, ..] = source.fill_buf()? {
-        visit(bytes)?;
+        target.write_all(bytes)?;
         let length = bytes.len();
-        hasher.update(bytes);
         source.consume(length);
     }
-    Ok(hasher.finalize())
+    Ok(())
 }
 
 /// Durably stores `source` as `name`, and fails unless `target` then returns the same bytes.
@@ -83,11 +102,7 @@ pub(super) fn copy_object(
     target: &Arc<dyn ObjectStore>,
     name: &str,
 ) -> io::Result<()> {
-    let mut writer = target.create_object(name)?;
-    let hash = hash_parts(source, |bytes| writer.append_bytes(bytes))?;
-    writer.commit_object()?;
-    if hash_parts(ObjectReader::new(target.clone(), name), |_| Ok(()))? != hash {
-        return Err(io::Error::other(format!("{name} differs when it is read back")));
-    }
-    Ok(())
+    let mut sink = ObjectSink::create(target, name)?;
+    copy_parts(source, &mut sink)?;
+    sink.commit_object()
 }

@@ -1,74 +1,140 @@
 //! Keeps `export_url` equal to the sealed log, without the bodies that this server withholds.
 //!
-//! The names of the objects are its only state, so it continues after any crash.
+//! An object counts once it was read back after its upload, or compared with the log. Each pass
+//! derives its tasks from the listing and the log, so the export continues after any crash.
 
-use super::{CHAIN_NAME, DAY_PROOF_PREFIX, ExportReader, GENESIS_NAME, SegmentName, SegmentWriter};
-use crate::stores::ownership::{OwnedStore, StoreOwner};
-use crate::stores::transfer::copy_object;
+use super::inventory::Inventory;
+use super::source::{BodyRules, LogSource, ObjectError, SegmentPlan};
+use super::{CHAIN_NAME, DAY_PROOF_PREFIX, GENESIS_NAME, LAST_POSITION_NAME};
+use super::{SEGMENT_PREFIX, SegmentName};
 use crate::stores::{RetryDelay, StoreUrl, UploadSettings};
+use crate::stores::{ownership::StoreOwner, transfer::ObjectSink};
 use crate::{Home, ServerHandle};
-use rampart_core::ledger::{DayRecordKey, StoreError, sealing::SharedLog};
-use rampart_storage::LogReader;
-use rampart_types::api::{ConfigurationsReply, EntryPage, MAX_STRIPE_PAGE_BYTES, ServerState};
-use rampart_types::{
-    BodyPolicy, ConfigurationNumber, Day, Digest, Entry, ErasureTarget, Position, Seal, encode,
-};
+use rampart_core::ledger::{DayRecordKey, sealing::SharedLog};
+use rampart_types::api::{ConfigurationsReply, ServerState};
+use rampart_types::{BodyPolicy, ConfigurationNumber, Day, Position};
+use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use std::{io, iter::successors};
+use std::{io, io::ErrorKind, iter::successors};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// An idle exporter checks this often that the store is still there, with one request.
+const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A new listing finds objects that others have deleted. It takes a request for 1,000 segments.
 const LISTING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
-/// A pass ends after this time, so that an erasure does not wait for a long first export.
-const MAX_PASS_DURATION: Duration = Duration::from_secs(60);
+/// A pass starts no new task after this time, so that failed ones are retried during a long export.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(30);
+/// The scrub reads all verified segments again after a start and at this interval, to find bad sectors.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(14 * 24 * 3600);
+/// Providers charge for downloads. This is at most 23 GB a day.
+const SCRUB_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// A segment that lacks a body because no source had it is built again at this interval.
+const UNOBTAINED_BODY_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(in crate::stores) struct Exporter {
     handle: ServerHandle,
-    runtime: tokio::runtime::Handle,
+    source: LogSource,
     home: Home,
     url: StoreUrl,
-    owner: StoreOwner,
-    upload: UploadSettings,
-    listing: Option<Listing>,
+    writer: (StoreOwner, UploadSettings),
+    inventory: Option<Inventory>,
+    /// The time and the message of the last failure of each pending task, by the name of its object.
+    failures: BTreeMap<String, (Instant, String)>,
+    /// The bodies that neither the log nor the peers had, although no rule withholds them.
+    unobtained_positions: BTreeSet<Position>,
+    /// When that set was cleared, and the state of the bodies then.
+    unobtained_since: Option<(Instant, BodyTrigger)>,
+    scrub: Scrub,
 }
 
-/// What the store has.
-struct Listing {
-    store: OwnedStore,
-    listed_at: Instant,
-    segments: BTreeSet<SegmentName>,
-    days: BTreeSet<Day>,
-    /// The last configuration of the chain that this process has written.
-    chain_number: Option<ConfigurationNumber>,
+#[derive(Default)]
+struct Scrub {
+    /// In random order, so that restarts do not keep it from any segment.
+    pending_names: Vec<SegmentName>,
+    started_at: Option<Instant>,
+    next_read_at: Option<Instant>,
 }
 
-/// A segment whose object is missing or outdated.
-struct Task {
-    name: SegmentName,
-    /// The stored revisions of the segment.
-    old_names: Vec<SegmentName>,
-    withheld_targets: BTreeSet<ErasureTarget>,
+enum Task {
+    Segment(SegmentTask),
+    /// The name and the contents of a day proof or of the genesis file.
+    Metadata(String, Vec<u8>),
+    Chain,
+    LastPosition,
 }
 
+/// A segment whose object is missing, outdated or not verified.
+struct SegmentTask {
+    plan: SegmentPlan,
+    /// The objects that start in the segment.
+    stored_names: Vec<SegmentName>,
+    /// Without a seal that this server knows, the positions are those of a stored object.
+    is_sealed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PassOutcome {
+    /// No task is left, or none before the trigger changes.
+    Idle,
+    /// The next pass can make progress.
+    Unfinished,
+    /// Only tasks that have failed are left.
+    Blocked,
+}
+
+/// The values whose change can add or remove a stub.
+type BodyTrigger = (usize, [BodyPolicy; 2], u64);
 /// The values whose change can make a pass necessary.
-type Trigger = (usize, BodyPolicy, u64, u64, ConfigurationNumber, Day);
+type Trigger = (BodyTrigger, bool, u64, Position, ConfigurationNumber, Day);
+
+impl Task {
+    fn format_object_name(&self) -> String {
+        match self {
+            Self::Segment(task) => task.plan.name.to_string(),
+            Self::Metadata(name, _) => name.clone(),
+            Self::Chain => CHAIN_NAME.to_owned(),
+            Self::LastPosition => LAST_POSITION_NAME.to_owned(),
+        }
+    }
+
+    /// Lower values run first: the removal of bodies, metadata, missing segments, and then the
+    /// verification, from the newest segment on because void ones are at the end.
+    fn get_priority(&self) -> (u8, u64) {
+        match self {
+            Self::Segment(task) if task.may_remove_body() => (0, 0),
+            Self::Segment(task) if task.stored_names.is_empty() => (2, 0),
+            Self::Segment(task) => (3, u64::MAX - task.plan.name.first_position.0),
+            Self::Metadata(..) | Self::Chain => (1, 0),
+            Self::LastPosition => (4, 0),
+        }
+    }
+}
+
+impl SegmentTask {
+    fn may_remove_body(&self) -> bool {
+        self.plan.has_withheld_targets() && self.stored_names.iter().any(|it| *it != self.plan.name)
+    }
+}
 
 impl Exporter {
     pub fn new(
         handle: &ServerHandle,
         home: &Home,
         url: StoreUrl,
-        (owner, upload): (StoreOwner, UploadSettings),
+        writer: (StoreOwner, UploadSettings),
     ) -> Self {
         Self {
             handle: handle.clone(),
-            runtime: tokio::runtime::Handle::current(),
+            source: LogSource::new(handle),
             home: home.clone(),
             url,
-            owner,
-            upload,
-            listing: None,
+            writer,
+            inventory: None,
+            failures: BTreeMap::new(),
+            unobtained_positions: BTreeSet::new(),
+            unobtained_since: None,
+            scrub: Scrub::default(),
         }
     }
 
@@ -77,272 +143,343 @@ impl Exporter {
         let (report, mut retry_delay) =
             (self.handle.0.health.export.clone(), RetryDelay::default());
         loop {
-            let (trigger, started_at) = (self.get_trigger(), Instant::now());
-            let result = self.run_pass();
-            let is_complete = matches!(result, Ok(true));
-            let result = result.map_err(|error| io::Error::other(format!("{}: {error}", self.url)));
-            retry_delay.handle_result(result.map(drop), &report);
+            let trigger = self.get_trigger();
+            let result = self.run_pass(&trigger);
+            let message = match &result {
+                Ok(_) => self.failures.values().next().map(|(_, message)| message.clone()),
+                Err(error) => Some(error.to_string()),
+            };
+            report.set_error(message.map(|message| format!("{}: {message}", self.url)));
+            if result.is_err() {
+                report.set_stored_count(0);
+            }
+            let outcome = result.unwrap_or(PassOutcome::Blocked);
+            let delay = retry_delay.update_delay(outcome != PassOutcome::Blocked);
+            let delay = if outcome == PassOutcome::Idle { CHECK_INTERVAL } else { delay };
+            let ended_at = Instant::now();
             std::thread::sleep(POLL_INTERVAL);
-            while is_complete
-                && self.get_trigger() == trigger
-                && started_at.elapsed() < LISTING_INTERVAL
-            {
+            while ended_at.elapsed() < delay && self.get_trigger() == trigger {
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
     }
 
+    fn get_body_trigger(&self) -> BodyTrigger {
+        let log = self.handle.get_log_reader();
+        let policies = [self.handle.get_body_policy(), log.get_body_policy()];
+        (log.iter_missing_bodies(Position(1)).count(), policies, log.get_body_revision())
+    }
+
     fn get_trigger(&self) -> Trigger {
-        let state = self.handle.get_control_state();
+        let log = self.handle.get_log_reader();
         (
-            self.handle.get_log_reader().iter_missing_bodies(Position(1)).count(),
-            self.handle.get_body_policy(),
-            state.map_or(0, |it| it.get_seals().get_seal_count()),
-            self.handle.get_log_reader().get_body_revision(),
+            self.get_body_trigger(),
+            self.is_current(),
+            log.count_sealed_segments(),
+            log.get_missing_table_size(),
             self.handle.get_chain().get_latest_configuration().number,
             self.handle.get_label().day,
         )
     }
 
-    /// Returns whether the export is complete.
-    fn run_pass(&mut self) -> io::Result<bool> {
-        // A server that is behind may not know an order that the export already follows.
-        let is_current = self.handle.get_label().state == ServerState::Current;
-        let Some(state) = self.handle.get_control_state().filter(|_| is_current) else {
-            return Ok(false);
-        };
-        let (log, report) = (self.handle.get_log_reader(), &self.handle.0.health.export);
-        let mut listing = match self.listing.take() {
-            Some(listing) if listing.listed_at.elapsed() < LISTING_INTERVAL => listing,
-            _ => self.list_store()?,
-        };
-        let seals: Vec<_> =
-            successors(log.find_seal(Position(1)), |it| log.find_seal(it.last_position + 1))
-                .collect();
-        let tasks = self.list_tasks(&listing, &seals);
-        let (started_at, mut pending_count, mut read_result) =
-            (Instant::now(), tasks.len(), Ok(()));
-        report.set_pending_count(pending_count);
-        if !tasks.is_empty() {
-            listing.store.check_marker()?;
+    /// A server that is behind may not know an order that the export already follows.
+    fn is_current(&self) -> bool {
+        self.handle.get_label().state == ServerState::Current
+            && self.handle.get_control_state().is_some()
+    }
+
+    /// An error is one of the whole store. That of a single object is in `failures`.
+    fn run_pass(&mut self, trigger: &Trigger) -> io::Result<PassOutcome> {
+        let (body_trigger, is_current, ..) = trigger;
+        if !self.unobtained_since.as_ref().is_some_and(|(time, trigger)| {
+            time.elapsed() < UNOBTAINED_BODY_INTERVAL && trigger == body_trigger
+        }) {
+            self.unobtained_positions.clear();
+            self.unobtained_since = Some((Instant::now(), body_trigger.clone()));
         }
-        self.write_chain(&mut listing)?;
-        for task in tasks.iter().take_while(|_| started_at.elapsed() < MAX_PASS_DURATION) {
-            // A segment that cannot be read must not hold up the others.
-            match self.export_segment(&mut listing, task)? {
-                Ok(()) => pending_count -= 1,
-                Err(error) => read_result = read_result.and(Err(error)),
+        let rules = BodyRules::read(&self.handle, &self.unobtained_positions);
+        if !is_current {
+            // This updates the count of exported segments.
+            self.inventory.iter().for_each(|it| drop(self.list_segment_tasks(it, &rules)));
+            return Ok(PassOutcome::Idle);
+        }
+        let mut inventory = match self.inventory.take() {
+            Some(inventory) if inventory.listed_at.elapsed() < LISTING_INTERVAL => inventory,
+            _ => {
+                Inventory::open(&self.home, &self.url, &self.writer, self.handle.get_log_reader())?
             }
-            report.set_pending_count(pending_count);
-        }
-        if started_at.elapsed() >= MAX_PASS_DURATION {
-            tracing::info!(pending_count, "exporting segments");
-        }
-        let has_proofs = self.write_day_proofs(&mut listing)?;
-        self.listing = Some(listing);
-        let has_seals = seals.len() as u64 >= state.get_seals().get_sealed_segment_count();
-        read_result.map(|()| pending_count == 0 && has_proofs && has_seals)
-    }
-
-    fn list_store(&self) -> io::Result<Listing> {
-        let store = self.owner.claim_store(&self.url, &self.upload, None)?;
-        let parse_day = |name: &String| name[DAY_PROOF_PREFIX.len()..].parse().ok().map(Day);
-        Ok(Listing {
-            listed_at: Instant::now(),
-            segments: SegmentName::list_stored(&*store.objects)?.collect(),
-            days: store
-                .objects
-                .list_objects(DAY_PROOF_PREFIX)?
-                .iter()
-                .filter_map(parse_day)
-                .collect(),
-            chain_number: None,
-            store,
-        })
-    }
-
-    /// Returns the rewrites first.
-    fn list_tasks(&self, listing: &Listing, seals: &[Seal]) -> Vec<Task> {
-        // After `erase --undo`, the log omits a body until it has loaded the new `erased.json`.
-        let erased_events = self.handle.get_log_reader().list_erased_events();
-        let build_target = |(id, position)| (position, ErasureTarget { position, id });
-        let erased_targets: BTreeMap<_, _> = erased_events.into_iter().map(build_target).collect();
-        let policy = self.handle.get_body_policy();
-        let log = self.handle.get_log_reader();
-        let build_task = |&Seal { first_position, last_position, .. }: &Seal| {
-            let positions = first_position..=last_position;
-            let mut withheld_targets =
-                BTreeSet::from_iter(policy.list_withheld_targets(positions.clone()));
-            withheld_targets.extend(erased_targets.range(positions).map(|(_, target)| *target));
-            let mut missing_positions: Vec<_> = log
-                .iter_missing_bodies(first_position)
-                .take_while(|it| *it <= last_position)
-                .collect();
-            missing_positions
-                .retain(|position| withheld_targets.iter().all(|it| it.position != *position));
-            let build_name = |revision| SegmentName { first_position, last_position, revision };
-            let name = build_name(compute_revision(&withheld_targets, &missing_positions));
-            let stored_names = listing.segments.range(build_name(0)..=build_name(u64::MAX));
-            let old_names: Vec<_> = stored_names.copied().filter(|it| *it != name).collect();
-            (!old_names.is_empty() || !listing.segments.contains(&name)).then_some(Task {
-                name,
-                old_names,
-                withheld_targets,
-            })
         };
-        let mut tasks: Vec<_> = seals.iter().filter_map(build_task).collect();
-        tasks.sort_by_key(|task| task.old_names.is_empty());
+        let (tasks, has_day_proofs) = self.list_tasks(&inventory, &rules)?;
+        let names: BTreeSet<_> = tasks.iter().map(Task::format_object_name).collect();
+        self.failures.retain(|name, _| names.contains(name));
+        // The wait for a day proof must not cost a request for each poll.
+        if !tasks.is_empty() || has_day_proofs {
+            inventory.store.check_marker()?;
+        }
+        let mut outcome = self.run_tasks(&mut inventory, tasks, body_trigger)?;
+        if outcome != PassOutcome::Unfinished
+            && (self.scrub_segments(&mut inventory, &rules, body_trigger)
+                || !has_day_proofs && outcome == PassOutcome::Idle)
+        {
+            outcome = PassOutcome::Unfinished;
+        }
+        inventory.save_progress();
+        self.inventory = Some(inventory);
+        Ok(outcome)
+    }
+
+    /// Also returns whether the log has the proof of every ended day.
+    fn list_tasks(
+        &self,
+        inventory: &Inventory,
+        rules: &BodyRules,
+    ) -> io::Result<(Vec<Task>, bool)> {
+        let (log, mut tasks) = (self.handle.get_log_reader(), Vec::new());
+        if !inventory.verified_metadata.contains(GENESIS_NAME) {
+            let bytes = std::fs::read(self.home.get_genesis_path())?;
+            tasks.push(Task::Metadata(GENESIS_NAME.to_owned(), bytes));
+        }
+        let chain_number = self.handle.get_chain().get_latest_configuration().number;
+        tasks.extend((inventory.chain_number != Some(chain_number)).then_some(Task::Chain));
+        let mut has_day_proofs = true;
+        for day in (0..self.handle.get_label().day.0).map(Day) {
+            let name = format!("{DAY_PROOF_PREFIX}{day}");
+            if !inventory.verified_metadata.contains(&name) {
+                match log.read_day_record(DayRecordKey::Proof(day)).map_err(io::Error::other)? {
+                    Some(proof) => tasks.push(Task::Metadata(name, proof)),
+                    None => has_day_proofs = false,
+                }
+            }
+        }
+        let mut segment_tasks = self.list_segment_tasks(inventory, rules);
+        let task_count = segment_tasks.len();
+        // A joiner can neither read nor verify a segment before it has the stripe table.
+        let missing_table_size = log.get_missing_table_size();
+        segment_tasks
+            .retain(|it| it.plan.name.last_position > missing_table_size || it.may_remove_body());
+        let has_failed = |it: &SegmentTask| self.failures.contains_key(&it.plan.name.to_string());
+        if (task_count > 0 || inventory.stated_position != Some(inventory.get_last_position()))
+            && segment_tasks.iter().filter(|it| !has_failed(it)).count() == task_count
+        {
+            tasks.push(Task::LastPosition);
+        }
+        tasks.extend(segment_tasks.into_iter().map(Task::Segment));
+        tasks.sort_by_key(Task::get_priority);
+        Ok((tasks, has_day_proofs))
+    }
+
+    /// Also reports the number of sealed segments that need no task.
+    fn list_segment_tasks(&self, inventory: &Inventory, rules: &BodyRules) -> Vec<SegmentTask> {
+        let (log, stored_names) = (self.handle.get_log_reader(), &inventory.stored_names);
+        let build_task = |positions, stored_names: Vec<SegmentName>, is_sealed| {
+            let plan = rules.plan_segment(positions);
+            (stored_names != [plan.name] || !inventory.verified_names.contains(&plan.name))
+                .then_some(SegmentTask { plan, stored_names, is_sealed })
+        };
+        let list_names = |positions| -> Vec<_> {
+            stored_names.range(SegmentName::build_range(positions)).copied().collect()
+        };
+        let (mut tasks, mut seal_count, mut sealed_size) = (Vec::new(), 0, Position(0));
+        for seal in successors(log.find_seal(Position(1)), |it| log.find_seal(it.last_position + 1))
+        {
+            let positions = seal.first_position..=seal.last_position;
+            tasks.extend(build_task(positions.clone(), list_names(positions), true));
+            (seal_count, sealed_size) = (seal_count + 1, seal.last_position);
+        }
+        self.handle.0.health.export.set_stored_count(seal_count - tasks.len() as u64);
+        let get_positions = |name: &SegmentName| name.first_position..=name.last_position;
+        let later_names = list_names(sealed_size + 1..=Position(u64::MAX));
+        for names in later_names.chunk_by(|left, right| get_positions(left) == get_positions(right))
+        {
+            tasks.extend(build_task(get_positions(&names[0]), names.to_vec(), false));
+        }
         tasks
     }
 
-    /// The outer error is the store's, and the inner one is that of a read of the log.
-    fn export_segment(&self, listing: &mut Listing, task: &Task) -> io::Result<io::Result<()>> {
-        let (store, name) = (listing.store.objects.clone(), &task.name);
-        if !listing.segments.contains(name) {
-            let mut old_export = ExportReader::with_names(store.clone(), task.old_names.clone());
-            let (mut writer, mut position) =
-                (SegmentWriter::create(&*store, name)?, name.first_position);
-            while position <= name.last_position {
-                match self.build_page(position, task, &mut old_export) {
-                    Ok((page, entry_count)) => {
-                        writer.append_page(&page)?;
-                        position = position + entry_count;
-                    }
+    /// Runs the tasks that have not failed, and then retries the others until one fails again. An object
+    /// that always fails therefore holds up no other, and a full store gets one attempt for each pass.
+    fn run_tasks(
+        &mut self,
+        inventory: &mut Inventory,
+        tasks: Vec<Task>,
+        body_trigger: &BodyTrigger,
+    ) -> io::Result<PassOutcome> {
+        let find_failure = |it: &Task| self.failures.get(&it.format_object_name()).map(|it| it.0);
+        let (mut failed_tasks, new_tasks): (Vec<_>, Vec<_>) =
+            tasks.into_iter().partition(|task| find_failure(task).is_some());
+        failed_tasks.sort_by_cached_key(find_failure);
+        let mut outcome = PassOutcome::Idle;
+        for (tasks, is_retry) in [(new_tasks, false), (failed_tasks, true)] {
+            let started_at = Instant::now();
+            for (index, task) in tasks.iter().enumerate() {
+                if index > 0 && self.get_body_trigger() != *body_trigger {
+                    return Ok(PassOutcome::Unfinished);
+                } else if started_at.elapsed() > MAX_PASS_DURATION {
+                    tracing::info!(pending_count = tasks.len() - index, "exporting segments");
+                    break;
+                }
+                let (name, result) = (task.format_object_name(), self.run_task(inventory, task));
+                // No result counts if the volume was unmounted meanwhile.
+                inventory.store.check_marker()?;
+                match result {
+                    Ok(()) => drop(self.failures.remove(&name)),
                     Err(error) => {
-                        let message =
-                            format!("cannot read the entry at position {position}: {error}");
-                        return Ok(Err(io::Error::other(message)));
+                        let message = format!("cannot export {name}: {error}");
+                        self.failures.insert(name, (Instant::now(), message));
+                        if is_retry {
+                            let is_blocked = outcome == PassOutcome::Idle;
+                            return Ok(if is_blocked { PassOutcome::Blocked } else { outcome });
+                        }
                     }
                 }
+                outcome = PassOutcome::Unfinished;
             }
-            // It must verify the certificates of the pages.
-            self.write_chain(listing)?;
-            writer.commit_segment()?;
-            listing.segments.insert(*name);
         }
-        for old_name in &task.old_names {
-            store.remove_object(&old_name.to_string())?;
-            listing.segments.remove(old_name);
-        }
-        Ok(Ok(()))
+        Ok(outcome)
     }
 
-    /// Returns the page at `position` without the withheld bodies, and its entry count.
-    fn build_page(
-        &self,
-        position: Position,
-        task: &Task,
-        old_export: &mut ExportReader,
-    ) -> io::Result<(EntryPage, u64)> {
-        let mut page = match self.read_page(self.handle.get_log_reader(), position) {
-            Err(StoreError::Pruned(_)) => {
-                match self.read_reusable_page(position, task, old_export)? {
-                    Some(page) => page,
-                    None => self.fetch_pruned_page(position)?,
+    fn run_task(&mut self, inventory: &mut Inventory, task: &Task) -> io::Result<()> {
+        match task {
+            Task::Segment(task) => {
+                self.export_segment(inventory, task)?;
+                if task.is_sealed && inventory.verified_names.contains(&task.plan.name) {
+                    let report = &self.handle.0.health.export;
+                    report.set_stored_count(report.get_stored_count() + 1);
                 }
             }
-            result => result.map_err(io::Error::other)?,
-        };
-        let (mut entries, _) =
-            page.verify_inclusion(&self.handle.get_federation().id).map_err(io::Error::other)?;
-        let is_withheld = |entry: &Entry| {
-            !entry.is_stub()
-                && ErasureTarget::from_entry(entry)
-                    .is_some_and(|it| task.withheld_targets.contains(&it))
-        };
-        if !task.withheld_targets.is_empty() && entries.iter().any(is_withheld) {
-            entries.iter_mut().filter(|entry| is_withheld(entry)).for_each(Entry::remove_body);
-            let mut bytes = Vec::new();
-            entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
-            page.encoded_entries = bytes.into();
-        }
-        match entries.len() {
-            0 => Err(io::Error::other("the log ends before it")),
-            entry_count => Ok((page, entry_count as u64)),
-        }
-    }
-
-    /// Returns the exported page at `position`, so that the removal of a body does not depend on
-    /// peers. Returns `None` if that page lacks a body that is no longer withheld.
-    fn read_reusable_page(
-        &self,
-        position: Position,
-        task: &Task,
-        old_export: &mut ExportReader,
-    ) -> io::Result<Option<EntryPage>> {
-        if task.old_names.is_empty() {
-            return Ok(None);
-        }
-        let page = old_export.read_listed_page(position)?;
-        let (entries, _) =
-            page.verify_inclusion(&self.handle.get_federation().id).map_err(io::Error::other)?;
-        let policy = self.handle.get_body_policy();
-        let lacks_body = |entry: &Entry| {
-            entry.is_stub()
-                && !policy.drops_body(entry)
-                && ErasureTarget::from_entry(entry)
-                    .is_some_and(|it| !task.withheld_targets.contains(&it))
-        };
-        Ok((page.first_position == position && !entries.iter().any(lacks_body)).then_some(page))
-    }
-
-    fn fetch_pruned_page(&self, position: Position) -> io::Result<EntryPage> {
-        let stripe = (self.runtime.block_on(self.handle.read_stripe(position)))
-            .ok_or_else(|| io::Error::other("the peers have not supplied its stripe"))?;
-        let log = self.handle.get_log_reader().with_old_stripes(vec![stripe]);
-        self.read_page(&log, position).map_err(io::Error::other)
-    }
-
-    fn read_page(&self, log: &LogReader, position: Position) -> Result<EntryPage, StoreError> {
-        let stripe_entry_count = self.handle.get_federation().get_parameters().stripe_entry_count;
-        let positions = position..=Position(position.0.next_multiple_of(stripe_entry_count));
-        let certificate = log.get_head().map(|head| head.certificate.clone());
-        crate::api::read_page(log, certificate, positions, MAX_STRIPE_PAGE_BYTES)
-    }
-
-    fn write_chain(&self, listing: &mut Listing) -> io::Result<()> {
-        let (chain, store) = (self.handle.get_chain(), &listing.store.objects);
-        let number = Some(chain.get_latest_configuration().number);
-        if listing.chain_number.is_none() {
-            let genesis = std::fs::read(self.home.get_genesis_path())?;
-            copy_object(&genesis[..], store, GENESIS_NAME)?;
-        }
-        if listing.chain_number != number {
-            let reply = ConfigurationsReply::from(&*chain);
-            copy_object(&serde_json::to_vec(&reply)?[..], store, CHAIN_NAME)?;
-            listing.chain_number = number;
+            Task::Metadata(name, bytes) => {
+                inventory.write_metadata(name, bytes)?;
+                inventory.verified_metadata.insert(name.clone());
+            }
+            Task::Chain => self.write_chain(inventory)?,
+            // A lower position must not hide a segment that is lost.
+            Task::LastPosition if self.failures.keys().any(|it| it.starts_with(SEGMENT_PREFIX)) => {
+            }
+            Task::LastPosition => {
+                let position = inventory.get_last_position();
+                inventory.write_metadata(LAST_POSITION_NAME, format!("{position}\n").as_bytes())?;
+                inventory.stated_position = Some(position);
+            }
         }
         Ok(())
     }
 
-    /// Returns whether the store has the proof of every ended day.
-    fn write_day_proofs(&self, listing: &mut Listing) -> io::Result<bool> {
-        let (log, day_count) = (self.handle.get_log_reader(), self.handle.get_label().day.0);
-        for day in (0..day_count).map(Day) {
-            if !listing.days.contains(&day)
-                && let Some(proof) =
-                    log.read_day_record(DayRecordKey::Proof(day)).map_err(io::Error::other)?
-            {
-                copy_object(
-                    &proof[..],
-                    &listing.store.objects,
-                    &format!("{DAY_PROOF_PREFIX}{day}"),
-                )?;
-                listing.days.insert(day);
+    fn write_chain(&self, inventory: &mut Inventory) -> io::Result<()> {
+        let chain = self.handle.get_chain();
+        let number = Some(chain.get_latest_configuration().number);
+        if inventory.chain_number != number {
+            let bytes = serde_json::to_vec(&ConfigurationsReply::from(&*chain))?;
+            inventory.write_metadata(CHAIN_NAME, &bytes)?;
+            inventory.chain_number = number;
+        }
+        Ok(())
+    }
+
+    /// Leaves the planned object as the only one of its segment. An object without a seal is removed
+    /// unless it is of this log.
+    fn export_segment(&mut self, inventory: &mut Inventory, task: &SegmentTask) -> io::Result<()> {
+        let (plan, store) = (&task.plan, inventory.store.objects.clone());
+        let mut intact_name = None;
+        for name in &task.stored_names {
+            if !inventory.verified_names.contains(name) {
+                match self.source.check_object(&store, name, plan) {
+                    Ok(summary) if *name == plan.name && summary.has_planned_bodies => {
+                        inventory.verified_names.insert(*name);
+                    }
+                    Ok(_) => {}
+                    Err(ObjectError::Defective(reason)) => {
+                        tracing::warn!(%name, reason, "an exported object is not valid");
+                        continue;
+                    }
+                    Err(ObjectError::Unavailable(_)) if task.may_remove_body() => continue,
+                    Err(error) => return Err(io::Error::other(error)),
+                }
+            }
+            intact_name = Some(name);
+        }
+        let is_required = task.is_sealed || intact_name.is_some();
+        if is_required && !inventory.verified_names.contains(&plan.name) {
+            let old_name = intact_name.or(task.stored_names.first());
+            let is_stored = match self.upload_segment(inventory, plan, old_name) {
+                Err(error) if is_store_full(&error) && task.may_remove_body() => {
+                    // The body must go, but not with the only copy of the other entries.
+                    self.source.build_object(plan, None, io::sink())?;
+                    task.stored_names.iter().try_for_each(|it| inventory.remove_segment(it))?;
+                    self.upload_segment(inventory, plan, None)?
+                }
+                result => result?,
+            };
+            if !is_stored {
+                return Ok(());
             }
         }
-        Ok(listing.days.len() >= day_count as usize)
+        let mut old_names = task.stored_names.iter().filter(|it| !is_required || **it != plan.name);
+        old_names.try_for_each(|name| inventory.remove_segment(name))
+    }
+
+    /// Stores nothing and returns `false` if the object would lack a body that its name does not account
+    /// for. The next plan includes that position.
+    fn upload_segment(
+        &mut self,
+        inventory: &mut Inventory,
+        plan: &SegmentPlan,
+        old_name: Option<&SegmentName>,
+    ) -> io::Result<bool> {
+        let store = inventory.store.objects.clone();
+        let sink = ObjectSink::create(&store, &plan.name.to_string())?;
+        let (sink, stub_positions) =
+            self.source.build_object(plan, old_name.map(|name| (&store, name)), sink)?;
+        if !stub_positions.is_empty() {
+            self.unobtained_positions.extend(stub_positions);
+            return Ok(false);
+        }
+        // It must verify the certificates of the pages. If this fails, `Task::Chain` reports it.
+        _ = self.write_chain(inventory);
+        inventory.record_upload(plan.name);
+        sink.commit_object()?;
+        inventory.verified_names.insert(plan.name);
+        Ok(true)
+    }
+
+    /// Reads verified segments again as far as the rate allows, and returns whether one has failed.
+    fn scrub_segments(
+        &mut self,
+        inventory: &mut Inventory,
+        rules: &BodyRules,
+        body_trigger: &BodyTrigger,
+    ) -> bool {
+        let now = Instant::now();
+        if self.scrub.pending_names.is_empty()
+            && self.scrub.started_at.is_none_or(|time| time.elapsed() > SCRUB_INTERVAL)
+        {
+            self.scrub.pending_names.extend(&inventory.verified_names);
+            self.scrub.pending_names.shuffle(&mut rand::rng());
+            self.scrub.started_at = Some(now);
+        }
+        let earliest_time = now.checked_sub(CHECK_INTERVAL).unwrap_or(now);
+        let (mut next_read_at, mut has_failed) =
+            (self.scrub.next_read_at.map_or(earliest_time, |it| it.max(earliest_time)), false);
+        while next_read_at <= now
+            && !has_failed
+            && self.get_body_trigger() == *body_trigger
+            && let Some(name) = self.scrub.pending_names.pop()
+        {
+            if inventory.verified_names.contains(&name) {
+                let plan = rules.plan_segment(name.first_position..=name.last_position);
+                match self.source.check_object(&inventory.store.objects, &name, &plan) {
+                    Ok(summary) if summary.has_planned_bodies => {
+                        let seconds = summary.byte_count as f64 / SCRUB_BYTES_PER_SECOND;
+                        next_read_at += Duration::from_secs_f64(seconds);
+                    }
+                    _ => has_failed = inventory.verified_names.remove(&name),
+                }
+            }
+        }
+        self.scrub.next_read_at = Some(next_read_at);
+        has_failed
     }
 }
 
-/// A body at one of `missing_positions` may arrive at any time, and its segment is then exported again.
-fn compute_revision(
-    withheld_targets: &BTreeSet<ErasureTarget>,
-    missing_positions: &[Position],
-) -> u64 {
-    if withheld_targets.is_empty() && missing_positions.is_empty() {
-        return 0;
-    }
-    let digest = Digest::compute_blake3(&encode(&(withheld_targets, missing_positions)));
-    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+fn is_store_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

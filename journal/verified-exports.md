@@ -1,0 +1,25 @@
+# An exported object counts once it is verified
+
+## Problem
+
+The exporter's only state was the listing. A void segment (ops-11), a corrupt upload (report-17) and a damaged day proof (report-14) all had the right name, so they counted.
+Exports of 0.4.0 may already hold such objects, and at 10,000 events a second an export grows by 700 segments a day, so reading all of it at each start is too slow.
+
+## Options
+
+None of the rejected ones was built or timed.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What identifies a segment | Its content: each stripe's root must be the log's, and each certificate must be of this log | The seal in the name: S3 cannot rename, so an upgrade would upload everything again, and so would a return to 0.4.0. It says nothing about damage |
+| How a restart knows | `data/export-progress`: the verified ranges, with the store's marker, the epoch and the log's root | Reading only each first page: a branch can start inside a segment. A list in the store: it can be as outdated as the objects |
+| Later damage | A scrub at 256 KiB/s, after each start and every 14 days | No scrub: a bad sector would stay until someone runs `verify`. No limit: providers charge for downloads |
+| An object of another branch | Replaced only if its certificate is of an earlier epoch. Otherwise it stays, with `export_failed` | Always replacing it: after a rollback of all servers, the export has the only copy of saved entries |
+| Void entries | Deleted | Keeping them under another name: no order can name them, so a body that is submitted again and erased would stay |
+| An object that always fails | Tasks that have not failed run first, and one failure ends the retries of a pass | Ending the pass at the first error, as before: one object with 403 stopped all others |
+| The export's end | The object `last-position`, and `--min-position` | A signed end: nothing offline can show that no newer one exists, so it would detect no more than an incomplete copy |
+
+## Wrong guesses
+
+- **Equal entries make an object valid.** A segment from before the fork can have a void certificate, which becomes invalid once the members change before its position.
+- **An object beyond the known seals is void.** A server whose encoding lags, or whose `seal` records were voided, has valid objects there. They are verified, and follow erasures.
