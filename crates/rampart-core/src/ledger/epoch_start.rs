@@ -69,9 +69,7 @@ impl EpochStart {
                 return Err(StoreError::Corrupt(range));
             }
             if log.has_lacked_snapshot() {
-                return Err(StoreError::Io(
-                    "no intact snapshot precedes the stored entries".into(),
-                ));
+                return Err(StoreError::Io(super::snapshot::NO_SNAPSHOT_MESSAGE.into()));
             }
             log.execute_commits(&mut Effects::default())?;
         }

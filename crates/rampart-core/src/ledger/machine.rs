@@ -439,7 +439,11 @@ impl Ledger {
             sources,
             effects,
         );
-        joining.poll(log, &mut self.catch_up, (&mut history.fetcher, has_room), sources, effects);
+        let (chain, fetcher) = (self.chain.get_chain(), &mut history.fetcher);
+        if joining.poll((log, chain), &mut self.catch_up, (fetcher, has_room), sources, effects)? {
+            self.sealer.handle_stored_snapshot(effects.now);
+            effects.schedule_poll(effects.now);
+        }
         history.poll((log, self.membership.get_directory()), joining, sources, effects);
         if self.joining.needs_next_entries() {
             self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;

@@ -75,11 +75,15 @@ impl SegmentSet {
 
     /// Returns the root of the stripe with `position` from its sealed table, if that is intact.
     pub fn read_sealed_root(&self, position: Position) -> io::Result<Option<Digest>> {
-        let Some(seal) = self.seals.find_seal(position) else { return Ok(None) };
         let directory = Arc::new(DirectoryStore(self.disk.clone()));
-        let stored =
-            ShardStore { shards: directory.clone(), tables: directory }.read_sealed_table(&seal)?;
-        let index = (position.0 - seal.first_position.0) / self.stripe_entry_count;
-        Ok(stored.map(|it| it.table.rows[index as usize].subtree_root))
+        let store = ShardStore { shards: directory.clone(), tables: directory };
+        let seal = self.seals.find_seal(position);
+        let Some(stored) = seal.map(|it| store.read_sealed_table(&it)).transpose()?.flatten()
+        else {
+            self.seals.request_table_check();
+            return Ok(None);
+        };
+        let index = (position.0 - stored.seal.first_position.0) / self.stripe_entry_count;
+        Ok(Some(stored.table.rows[index as usize].subtree_root))
     }
 }

@@ -3,7 +3,8 @@
 use parking_lot::RwLock;
 use rampart_core::ledger::sealing::KEPT_SNAPSHOT_COUNT;
 use rampart_types::{Digest, Position, Seal};
-use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 #[derive(Default)]
 pub(crate) struct SealIndex {
@@ -13,6 +14,8 @@ pub(crate) struct SealIndex {
     replaced_indexes: RwLock<Vec<usize>>,
     /// The last seals that checkpoints have covered. `seals` lacks them while the encoding is behind.
     checkpoint_seals: RwLock<VecDeque<Seal>>,
+    /// The position up to which the check of the stripe tables has been started.
+    checked_table_size: AtomicU64,
 }
 
 impl SealIndex {
@@ -35,6 +38,15 @@ impl SealIndex {
         let mut seals = self.checkpoint_seals.write();
         seals.push_front(seal);
         seals.truncate(KEPT_SNAPSHOT_COUNT as usize);
+    }
+
+    pub fn request_table_check(&self) {
+        self.checked_table_size.store(0, Ordering::Relaxed);
+    }
+
+    pub fn take_unchecked_table_positions(&self) -> RangeInclusive<Position> {
+        let sealed_size = self.seals.read().last().map_or(Position(0), |it| it.last_position);
+        Position(self.checked_table_size.swap(sealed_size.0, Ordering::Relaxed) + 1)..=sealed_size
     }
 
     pub fn count_segments(&self) -> u64 {

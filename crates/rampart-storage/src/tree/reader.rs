@@ -91,6 +91,30 @@ impl<'a> NodeReader<'a> {
         Ok(merkle::hash_children(&left, &right))
     }
 
+    /// Returns whether the tree starts with the leaves of `prefix`, which must end at a stripe. It
+    /// needs no node of a pruned stripe: only a verified snapshot gives the seals that restore those.
+    pub fn has_prefix(&mut self, prefix: &MerkleFrontier) -> LogResult<bool> {
+        match self.read_subtree_hash(0..prefix.get_size()) {
+            Err(LogError::Store(StoreError::Pruned(_))) => {}
+            result => return Ok(result? == prefix.compute_root()),
+        }
+        let (level, stripe_count) = (self.tree.stripe_level, self.size >> self.tree.stripe_level);
+        for source_tier in (0..=2).rev() {
+            let mut frontier = prefix.clone();
+            for index in prefix.get_size() >> level..stripe_count {
+                let stored_root = self.tree.read_nodes(2, index, 1)?[0];
+                let root = self.select_node((2, index), stored_root, source_tier)?;
+                frontier.push_subtree(level.into(), root);
+            }
+            if *frontier.get_subtree_roots()
+                == self.subtree_roots[..stripe_count.count_ones() as usize]
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn check_size(&self, size: Position) -> io::Result<()> {
         let stored_size = Position(self.size);
         if size > stored_size {
@@ -222,16 +246,7 @@ impl<'a> NodeReader<'a> {
         let (stored_nodes, mut nodes) =
             (self.tree.read_nodes(tier, start, end - start)?, Vec::new());
         for (index, stored_node) in (start..).zip(&stored_nodes) {
-            nodes.push(match stored_node.filter(|_| tier <= source_tier) {
-                Some(node) => node,
-                None if tier == 2
-                    && Position(index << level) + 1 < self.tree.segments.get_first_position() =>
-                {
-                    (self.tree.segments.read_sealed_root(Position(index << level) + 1)?)
-                        .ok_or_else(|| self.build_pruned_error())?
-                }
-                None => self.read_tile(tier - 1, index, source_tier)?.frontier.compute_root(),
-            });
+            nodes.push(self.select_node((tier, index), *stored_node, source_tier)?);
         }
         // A lost or failed rewrite is repeated, so the read continues.
         if !nodes.iter().copied().map(Some).eq(stored_nodes)
@@ -240,6 +255,24 @@ impl<'a> NodeReader<'a> {
             tracing::debug!(tier, tile_index, %error, "cannot rewrite corrupt Merkle nodes");
         }
         Ok(Tile::new(frontier, nodes, Vec::new()))
+    }
+
+    /// Returns `stored_node`, or recomputes it if it is corrupt or above `source_tier`.
+    fn select_node(
+        &self,
+        (tier, index): (u8, u64),
+        stored_node: Option<Digest>,
+        source_tier: u8,
+    ) -> LogResult<Digest> {
+        let position = Position(index << self.tree.get_level(tier)) + 1;
+        match stored_node.filter(|_| tier <= source_tier) {
+            Some(node) => Ok(node),
+            None if tier == 2 && position < self.tree.segments.get_first_position() => {
+                (self.tree.segments.read_sealed_root(position)?)
+                    .ok_or_else(|| self.build_pruned_error())
+            }
+            None => Ok(self.read_tile(tier - 1, index, source_tier)?.frontier.compute_root()),
+        }
     }
 }
 

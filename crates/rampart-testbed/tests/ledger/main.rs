@@ -7,6 +7,7 @@ mod content_rules;
 mod control;
 mod day_proofs;
 mod days;
+mod derived_files;
 mod epochs;
 mod evidence;
 mod execution;

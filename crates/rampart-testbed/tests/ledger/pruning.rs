@@ -17,7 +17,7 @@ const STRIPE_ENTRY_COUNT: u64 = 16;
 const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
 
 /// Returns a federation with `segment_count` sealed segments in which nothing is pruned yet, and its entries.
-fn seal_history(server_count: usize, segment_count: u64) -> (TestFederation, Vec<Entry>) {
+pub fn seal_history(server_count: usize, segment_count: u64) -> (TestFederation, Vec<Entry>) {
     let mut federation =
         TestFederation::start_with_stripes(server_count, server_count, STRIPE_ENTRY_COUNT);
     federation.seal_segments(segment_count);
@@ -27,7 +27,7 @@ fn seal_history(server_count: usize, segment_count: u64) -> (TestFederation, Vec
 }
 
 /// Like [`seal_history`], after all servers have pruned what they may.
-fn prune_history(server_count: usize) -> (TestFederation, Vec<Entry>) {
+pub fn prune_history(server_count: usize) -> (TestFederation, Vec<Entry>) {
     let (mut federation, entries) = seal_history(server_count, 24);
     (0..server_count).for_each(|server| federation.set_disk_limit(server, DiskLimit::Bytes(1)));
     (0..server_count)
@@ -37,28 +37,28 @@ fn prune_history(server_count: usize) -> (TestFederation, Vec<Entry>) {
 }
 
 impl TestFederation {
-    fn get_log(&self, server: usize) -> LogReader {
+    pub fn get_log(&self, server: usize) -> LogReader {
         self.network.get_process(server).log.clone()
     }
 
-    fn get_storage(&self, server: usize) -> &StorageStatus {
+    pub fn get_storage(&self, server: usize) -> &StorageStatus {
         &self.network.get_process(server).status.storage
     }
 
-    fn set_disk_limit(&mut self, server: usize, limit: DiskLimit) {
+    pub fn set_disk_limit(&mut self, server: usize, limit: DiskLimit) {
         self.network.servers[server].config.disk_limit = Some(limit);
         self.network.restart(server);
     }
 
     #[track_caller]
-    fn wait_for_pruning(&mut self, server: usize, wait: PruningWait) {
+    pub fn wait_for_pruning(&mut self, server: usize, wait: PruningWait) {
         self.network
             .run_until(|it| it.get_process(server).status.storage.pruning_wait == Some(wait));
         self.network.run_for(Duration::from_secs(3));
     }
 
     /// Starts `server` with an empty disk, and waits until it has the newest commit.
-    fn replace_disk(&mut self, server: usize) {
+    pub fn replace_disk(&mut self, server: usize) {
         self.network.stop(server);
         self.network.servers[server].disk = MemoryDisk::new();
         initialize_data_directory(&self.network.servers[server].disk).unwrap();
@@ -88,7 +88,7 @@ impl TestFederation {
     }
 
     /// Reads an entry of each stripe with its proof, and returns whether `server` has served all.
-    fn can_serve_entries(&mut self, server: usize, entries: &[Entry]) -> bool {
+    pub fn can_serve_entries(&mut self, server: usize, entries: &[Entry]) -> bool {
         let checkpoint = self.certificates.last().unwrap().checkpoint;
         entries.iter().step_by(STRIPE_ENTRY_COUNT as usize - 1).all(|expected| {
             let (position, size) = (expected.position, checkpoint.log_size);
@@ -110,7 +110,7 @@ impl TestFederation {
     }
 
     /// Counts the segments of which `server` has an intact shard.
-    fn count_shards(&self, server: usize) -> u64 {
+    pub fn count_shards(&self, server: usize) -> u64 {
         let directory =
             Arc::new(DirectoryStore(Arc::new(self.network.servers[server].disk.clone())));
         let store = ShardStore { shards: directory.clone(), tables: directory };
@@ -125,7 +125,7 @@ impl TestFederation {
     }
 
     #[track_caller]
-    fn wait_for_shards(&mut self, server: usize) {
+    pub fn wait_for_shards(&mut self, server: usize) {
         for _ in 0..120 {
             self.network.run_for(Duration::from_secs(1));
             if self.count_shards(server) == self.get_sealed_count()
@@ -137,7 +137,7 @@ impl TestFederation {
         panic!("{} shards after 120 s: {:?}", self.count_shards(server), self.get_storage(server));
     }
 
-    fn remove_files(&self, server: usize, prefix: &str) {
+    pub fn remove_files(&self, server: usize, prefix: &str) {
         let disk = &self.network.servers[server].disk;
         let names = disk.list_files().unwrap().into_keys();
         names.filter(|name| name.starts_with(prefix)).for_each(|it| disk.remove_file(&it).unwrap());

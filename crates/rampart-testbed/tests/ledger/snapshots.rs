@@ -3,13 +3,15 @@
 use crate::epochs::open_log_store;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
-use rampart_core::ledger::{AccountRules, EpochStart, StoreError, sealing::SharedLog};
+use rampart_core::ledger::{AccountRules, EpochStart, HaltReason, StoreError, sealing::SharedLog};
 use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_storage::audit::Audit;
 use rampart_storage::{Disk, LogReader, open_log_read_only};
 use rampart_types::merkle::verify_inclusion;
 use rampart_types::{
-    Entry, Epoch, ErasureTarget, Event, EventKind, IdentityKey, Nonce, Position, encode,
+    CertifiedState, Checkpoint, ConfigurationChange, ConfigurationNumber, ControlDigests,
+    ControlSummary, Digest, Entry, Epoch, ErasureTarget, Event, EventKind, IdentityKey,
+    MAX_PROTOCOL_VERSION, Nonce, Position, ResumeState, Transition, encode,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
@@ -69,14 +71,14 @@ impl TestFederation {
     }
 
     /// Drops the requests that `is_dropped` selects.
-    fn drop_requests(&mut self, is_dropped: impl Fn(&DataRequest) -> bool + 'static) {
+    pub fn drop_requests(&mut self, is_dropped: impl Fn(&DataRequest) -> bool + 'static) {
         self.network.link_model = Box::new(move |_, _, message| match message {
             LedgerMessage::Request(request) if is_dropped(request) => None,
             _ => Some(Duration::from_millis(10)),
         });
     }
 
-    fn wait_for_joiner(&mut self) {
+    pub fn wait_for_joiner(&mut self) {
         self.set_target(JOINER);
         let index = self.certificates.len() as u64;
         self.network.run_until(|network| get_stored_index(network, JOINER) == index);
@@ -488,4 +490,61 @@ fn a_log_opens_read_only_during_the_backfill() {
     assert_eq!(read_first_position(), first_position);
     server.disk.remove_file("index-manifest").unwrap();
     assert_eq!(read_first_position(), base_position);
+}
+
+#[test]
+fn an_outdated_release_halts_before_it_installs_a_snapshot_and_serves_its_log() {
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    federation.seal_segments(1);
+    let entries = federation.read_log(JOINER);
+    federation.network.stop(JOINER);
+    federation.seal_segments(20);
+    let change = ConfigurationChange {
+        number: ConfigurationNumber(1),
+        protocol_version: MAX_PROTOCOL_VERSION + 1,
+        parameters: Default::default(),
+        removed_members: Vec::new(),
+        members: Vec::new(),
+        dealings_digest: None,
+    };
+    let digests =
+        ControlDigests { control_state: Digest([1; 32]), sealed_segment: Digest([2; 32]) };
+    let next_digest = change.compute_digest(&federation.federation.configuration.digest);
+    let certificate = federation.sign_checkpoint(Checkpoint {
+        resume_digest: digests.compute_transition_digest(&next_digest),
+        ..federation.certificates.last().unwrap().checkpoint
+    });
+    // This release cannot seal after that transition, so the test replaces the peers' replies.
+    let transition = Transition { change, digests, certificate: certificate.clone() };
+    let state = federation.network.get_process(0).log.get_head().unwrap();
+    let sealed_segment = state.resume_state.control.get_seal_digest().unwrap();
+    let control = ControlSummary::Active {
+        configuration_number: ConfigurationNumber(1),
+        digests: ControlDigests { sealed_segment, ..digests },
+    };
+    let resume_state = ResumeState { control, ..state.resume_state.clone() };
+    let certificate = federation.sign_checkpoint(Checkpoint {
+        commit_index: certificate.checkpoint.commit_index + 1,
+        resume_digest: resume_state.compute_digest(),
+        ..certificate.checkpoint
+    });
+    let state = CertifiedState { certificate, resume_state };
+    federation.network.link_model = Box::new(move |_, _, message| {
+        match message {
+            LedgerMessage::SealingState(it) => **it = state.clone(),
+            LedgerMessage::Unavailable(DataRequest::Transition(ConfigurationNumber(1))) => {
+                *message = LedgerMessage::Transition(Box::new(transition.clone()))
+            }
+            LedgerMessage::Entries { range, .. } if range.first.0 < 1000 => return None,
+            _ => {}
+        }
+        Some(Duration::from_millis(10))
+    });
+    federation.network.start(JOINER);
+    federation.set_target(JOINER);
+    federation.network.run_for(Duration::from_secs(5));
+    assert_eq!(federation.get_joiner_log().get_first_position(), Position(1));
+    assert_eq!(federation.read_log(JOINER), entries);
+    let reason = &federation.network.get_process(JOINER).halt_reason;
+    assert!(matches!(reason, Some(HaltReason::UpgradeRequired(_))), "{reason:?}");
 }

@@ -2,13 +2,16 @@
 //!
 //! Two stored copies alternate. They only shorten a start: the state counts once it has the digest
 //! that the log's last certificate covers, so a copy may be missing, ahead of the log, or from a
-//! discarded branch.
+//! discarded branch. A log without its first entries then starts at a snapshot, which the joiner
+//! fetches if none is intact.
 
 use super::ControlState;
+use crate::Timestamp;
 use crate::ledger::day::RecordWriter;
 use crate::ledger::effects::Effects;
 use crate::ledger::log::ignore_corruption;
-use crate::ledger::snapshot::Snapshot;
+use crate::ledger::sealing::HistoryStores;
+use crate::ledger::snapshot::{NO_SNAPSHOT_MESSAGE, SNAPSHOT_RETRY_DELAY, Snapshot};
 use crate::ledger::{
     CertifiedBlock, DayRecordKey, HaltReason, LedgerOutput, LedgerStore, StoreError,
 };
@@ -24,6 +27,7 @@ const COPIES_PER_REPLAY_WINDOW: u64 = 16;
 const MIN_COPY_INTERVAL: u64 = 1024;
 
 /// The result of the entries up to `position`.
+#[derive(Clone)]
 struct StateCopy {
     position: Position,
     state: Arc<ControlState>,
@@ -38,9 +42,24 @@ pub(in crate::ledger) struct ControlTracker {
     is_restored: bool,
     /// Where to start again if `current` does not lead to the certified digest, the newest last.
     older_copies: Vec<StateCopy>,
+    /// Whether the genesis or a snapshot of this log is among those starts. Only then is a wrong
+    /// digest a reason to halt.
+    has_verified_start: bool,
+    /// When the snapshots are read again, while no start is left.
+    snapshot_retry_at: Option<Timestamp>,
     copy_interval: u64,
     last_copy_position: Position,
     reported_summary: Option<ControlSummary>,
+}
+
+/// Returns the state of the newest intact snapshot that the stored log continues.
+fn read_snapshot_copy(stores: &HistoryStores) -> Result<Option<StateCopy>, StoreError> {
+    let snapshot = ignore_corruption(stores.iter_base_snapshots()?.next_back().transpose())?;
+    Ok(snapshot.flatten().map(|Snapshot { manifest, state }| StateCopy {
+        position: manifest.get_log_size(),
+        state: state.control_state,
+        slot: 1,
+    }))
 }
 
 impl ControlTracker {
@@ -48,7 +67,8 @@ impl ControlTracker {
         let state = ControlState::new(&federation.genesis);
         let head = store.get_head();
         let log_size = head.as_ref().map_or(Position(0), |it| it.certificate.checkpoint.log_size);
-        let mut copies = vec![StateCopy { position: Position(0), state, slot: 1 }];
+        let genesis_copy = StateCopy { position: Position(0), state, slot: 1 };
+        let (mut copies, mut has_verified_start) = (vec![genesis_copy.clone()], true);
         for slot in 0..2 {
             let record = store.read_day_record(DayRecordKey::ControlState(slot))?;
             if let Some((position, state)) = record.and_then(|it| borsh::from_slice(&it).ok()) {
@@ -66,22 +86,13 @@ impl ControlTracker {
             && certified_state.is_none()
         {
             copies.retain(|copy| copy.position + 1 >= stores.log.get_first_position());
-            if let Some(Snapshot { manifest, state }) =
-                stores.iter_base_snapshots()?.next_back().transpose()?
-            {
-                copies.push(StateCopy {
-                    position: manifest.get_log_size(),
-                    state: state.control_state,
-                    slot: 1,
-                });
-            }
+            let snapshot_copy = read_snapshot_copy(&stores)?;
+            has_verified_start = snapshot_copy.is_some();
+            copies.extend(snapshot_copy);
         }
         copies.sort_by_key(|copy| copy.position);
-        let mut current = copies.pop().ok_or_else(|| {
-            StoreError::Io(
-                "the control state and all snapshots are damaged; start with an empty data/".into(),
-            )
-        })?;
+        let snapshot_retry_at = copies.is_empty().then_some(Timestamp::ZERO);
+        let mut current = copies.pop().unwrap_or(genesis_copy);
         let (last_copy_position, is_restored) = (current.position, certified_state.is_some());
         if let Some(state) = certified_state {
             (current.position, current.state) = (log_size, state);
@@ -92,6 +103,8 @@ impl ControlTracker {
             current,
             is_restored,
             older_copies: if is_restored { Vec::new() } else { copies },
+            has_verified_start,
+            snapshot_retry_at,
             copy_interval: (replay_window / COPIES_PER_REPLAY_WINDOW).max(MIN_COPY_INTERVAL),
             last_copy_position,
             reported_summary: None,
@@ -103,10 +116,15 @@ impl ControlTracker {
         self.is_restored.then_some(&self.current.state)
     }
 
+    /// Returns whether the state cannot be restored until a snapshot has been fetched.
+    pub fn needs_snapshot(&self) -> bool {
+        self.snapshot_retry_at.is_some()
+    }
+
     /// Continues from the certified `state` of a snapshot that ends at `position`.
     pub fn restart_from(&mut self, position: Position, state: Arc<ControlState>) {
         (self.current.position, self.current.state) = (position, state);
-        (self.is_restored, self.older_copies) = (true, Vec::new());
+        (self.is_restored, self.older_copies, self.snapshot_retry_at) = (true, Vec::new(), None);
     }
 
     /// Applies one chunk of stored entries, unless the state is restored.
@@ -115,7 +133,7 @@ impl ControlTracker {
         store: &dyn LedgerStore,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
-        if self.is_restored {
+        if self.is_restored || !self.load_snapshot(store, effects)? {
             return Ok(());
         }
         let head = store.get_head().expect("the state of an empty log is restored at once");
@@ -132,13 +150,33 @@ impl ControlTracker {
         if self.current.position < last {
             return Ok(());
         }
-        if let Err(reason) = self.check_digest(&head) {
-            self.current = self.older_copies.pop().ok_or(reason)?;
-            self.last_copy_position = self.current.position;
-        } else {
-            (self.is_restored, self.older_copies) = (true, Vec::new());
+        match (self.check_digest(&head), self.older_copies.pop()) {
+            (Ok(()), _) => (self.is_restored, self.older_copies) = (true, Vec::new()),
+            (Err(_), Some(copy)) => (self.last_copy_position, self.current) = (copy.position, copy),
+            (Err(HaltReason::CheckpointMismatch(_)), None) if !self.has_verified_start => {
+                self.snapshot_retry_at = Some(effects.now)
+            }
+            (Err(reason), None) => return Err(reason),
         }
         Ok(())
+    }
+
+    /// Starts at a snapshot if no other start is left. Returns whether there is a start.
+    fn load_snapshot(
+        &mut self,
+        store: &dyn LedgerStore,
+        effects: &mut Effects,
+    ) -> Result<bool, StoreError> {
+        if self.snapshot_retry_at.is_some_and(|it| effects.check_deadline(it))
+            && let Some(stores) = store.get_history_stores()
+        {
+            self.snapshot_retry_at = Some(effects.now + SNAPSHOT_RETRY_DELAY);
+            if let Some(copy) = read_snapshot_copy(&stores)? {
+                (self.last_copy_position, self.current) = (copy.position, copy);
+                (self.has_verified_start, self.snapshot_retry_at) = (true, None);
+            }
+        }
+        Ok(!self.needs_snapshot())
     }
 
     /// Follows `block`, before it is stored. `executed_state` is the state after it, if this server
@@ -216,6 +254,9 @@ pub fn read_control_state(
     while !tracker.is_restored {
         let progress = (tracker.current.position, tracker.older_copies.len());
         tracker.restore_state(store, &mut Effects::default())?;
+        if tracker.needs_snapshot() {
+            return Err(StoreError::Io(NO_SNAPSHOT_MESSAGE.into()).into());
+        }
         if !tracker.is_restored
             && progress == (tracker.current.position, tracker.older_copies.len())
             && let Some(range) = store.get_corrupt_ranges().pop()

@@ -11,8 +11,8 @@ use crate::ledger::{HaltReason, LedgerConfig};
 use crate::protocol::DataRequest;
 use bytes::Bytes;
 use rampart_types::{
-    CertifiedState, CommitCertificate, CommitIndex, Digest, MAX_EVENT_BYTES, Parameters, Position,
-    Seal, api::SnapshotDownload,
+    CertifiedState, CommitCertificate, CommitIndex, ConfigurationChain, ControlSummary, Digest,
+    MAX_EVENT_BYTES, MAX_PROTOCOL_VERSION, Parameters, Position, Seal, api::SnapshotDownload,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -31,15 +31,46 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(86_400);
 enum Probe {
     /// Waits for a verified state of this commit or a later one.
     State(CommitIndex),
-    /// Waits for the seal with this digest, which the certificate covers.
-    Manifest(Digest, Box<CommitCertificate>),
+    /// Waits for the seal with this digest, which the state covers.
+    Manifest(Digest, Box<CertifiedState>),
 }
 
-/// A sealed snapshot, and a certificate of a log that has its seal.
+/// A sealed snapshot, and a state of a log that has its seal.
 struct Offer {
     seal: Seal,
     manifest: Arc<SnapshotManifest>,
-    certificate: Box<CommitCertificate>,
+    state: Box<CertifiedState>,
+}
+
+impl Offer {
+    /// Returns whether `chain` reaches the offer's state, and otherwise requests its next element.
+    ///
+    /// Fails if this release cannot run the log up to there. An installation would hide the stored
+    /// entries, and the server would halt before it has verified them again (M12).
+    fn check_version(
+        &self,
+        chain: &ConfigurationChain,
+        sources: &mut Sources,
+    ) -> Result<bool, HaltReason> {
+        let (latest, log_size) =
+            (chain.get_latest_configuration(), self.state.certificate.checkpoint.log_size);
+        let number = match self.state.resume_state.control {
+            ControlSummary::Active { configuration_number, .. } => configuration_number,
+            _ => chain.find_configuration_number(log_size) + 1,
+        };
+        if latest.protocol_version > MAX_PROTOCOL_VERSION {
+            return Err(HaltReason::UpgradeRequired(latest.protocol_version));
+        }
+        if latest.number < number {
+            sources.request_data(DataRequest::Transition(latest.number + 1));
+        }
+        Ok(latest.number >= number)
+    }
+}
+
+/// Returns whether peers that have sealed `seal` will soon delete the last chunks of `download`.
+fn is_outdated(download: &ChunkDownload, seal: &Seal) -> bool {
+    seal.segment_index >= download.manifest.segment_index + MAX_SNAPSHOT_LAG
 }
 
 pub(super) struct Joiner {
@@ -93,20 +124,17 @@ impl Joiner {
     }
 
     /// Takes a verified state, and returns whether it is recent enough.
-    pub fn handle_state(
-        &mut self,
-        CertifiedState { certificate, resume_state }: CertifiedState,
-    ) -> bool {
-        let commit_index = certificate.checkpoint.commit_index;
+    pub fn handle_state(&mut self, state: CertifiedState) -> bool {
+        let commit_index = state.certificate.checkpoint.commit_index;
         if !matches!(self.probe, Some(Probe::State(min_index)) if commit_index >= min_index) {
             return false;
         }
         let is_new = |digest: &Digest| {
             self.offer.as_ref().is_none_or(|it| it.seal.compute_digest() != *digest)
         };
-        let digest = resume_state.control.get_seal_digest().filter(is_new);
+        let digest = state.resume_state.control.get_seal_digest().filter(is_new);
         self.probed_index = if digest.is_some() { self.probed_index } else { commit_index };
-        self.probe = digest.map(|digest| Probe::Manifest(digest, Box::new(certificate)));
+        self.probe = digest.map(|digest| Probe::Manifest(digest, Box::new(state)));
         true
     }
 
@@ -116,9 +144,9 @@ impl Joiner {
         let manifest =
             manifest.flatten().ok_or("snapshot manifest does not have the sealed hash")?;
         let is_awaited = |it: &mut Probe| matches!(it, Probe::Manifest(digest, _) if *digest == seal.compute_digest());
-        if let Some(Probe::Manifest(_, certificate)) = self.probe.take_if(is_awaited) {
-            self.probed_index = certificate.checkpoint.commit_index;
-            self.offer = Some(Offer { seal, manifest: Arc::new(manifest), certificate });
+        if let Some(Probe::Manifest(_, state)) = self.probe.take_if(is_awaited) {
+            self.probed_index = state.certificate.checkpoint.commit_index;
+            self.offer = Some(Offer { seal, manifest: Arc::new(manifest), state });
         }
         Ok(())
     }
@@ -149,14 +177,15 @@ impl Joiner {
         self.download.as_mut().expect("a download outlasts its jobs").handle_step(step, now)
     }
 
+    /// Returns whether a snapshot has become complete.
     pub fn poll(
         &mut self,
         stores: &HistoryStores,
-        log: &mut Log,
+        (log, chain): (&mut Log, &ConfigurationChain),
         catch_up: &mut CatchUp,
         sources: &mut Sources,
         effects: &mut Effects,
-    ) {
+    ) -> Result<bool, HaltReason> {
         let (log_size, target) = (log.get_head().log_size, catch_up.get_target());
         if target.is_none() || log_size != self.last_progress.0 {
             self.last_progress = (log_size, effects.now);
@@ -193,19 +222,23 @@ impl Joiner {
         if let Some(offer) = &self.offer
             && target.is_some()
             && self.is_worthwhile(offer, (start, start > log_size), stored_count, is_stalled)
+            && offer.check_version(chain, sources)?
         {
             if !is_idle {
-                return;
+                return Ok(false);
             }
             tracing::info!(position = offer.seal.last_position.0, "downloading a snapshot");
             let chunk_bytes = compute_chunk_bytes(&self.parameters);
             self.download = Some(ChunkDownload::new(offer.manifest.clone(), chunk_bytes, true));
             (self.certificate, self.last_progress.1) =
-                (Some(offer.certificate.clone()), effects.now);
+                (Some(Box::new(offer.state.certificate.clone())), effects.now);
             log.set_pending_base(None);
             catch_up.restart_download();
         }
         self.start_check(stores, log, is_idle, effects.now);
+        if is_idle && let Some(offer) = &self.offer {
+            self.download.take_if(|it| !it.is_joining && is_outdated(it, &offer.seal));
+        }
         if let Some(position) = self.blocked_position.filter(|_| self.download.is_none())
             && let Some(offer) =
                 self.offer.take_if(|it| (position..=log_size).contains(&it.seal.last_position))
@@ -213,10 +246,11 @@ impl Joiner {
             let chunk_bytes = compute_chunk_bytes(&self.parameters);
             self.download = Some(ChunkDownload::new(offer.manifest, chunk_bytes, false));
         }
-        let Some(download) = &mut self.download else { return };
+        let Some(download) = &mut self.download else { return Ok(false) };
         download.poll(stores, sources, effects);
         // The end of an outstanding fsync causes a poll.
-        if download.is_complete && log.is_synced() {
+        let is_complete = download.is_complete && log.is_synced();
+        if is_complete {
             if let Some((base, certificate)) = download.base.take().zip(self.certificate.take())
                 && base.get_log_size() > log_size
             {
@@ -226,6 +260,7 @@ impl Joiner {
             }
             self.download = None;
         }
+        Ok(is_complete)
     }
 
     /// Asks for a state at or after `target_index`, and then for the manifest of its newest seal.
@@ -287,13 +322,8 @@ impl Joiner {
         };
         let is_due = now >= *self.next_check_at.get_or_insert(now + first_delay);
         let seal = log.control.get_state().and_then(|it| it.get_seals().get_newest_seal());
-        // Peers delete the last chunks of an old snapshot.
-        let download = self.download.as_ref().zip(seal);
-        let is_outdated = download.is_some_and(|(it, seal)| {
-            seal.segment_index >= it.manifest.segment_index + MAX_SNAPSHOT_LAG
-        });
-        if let Some(seal) =
-            seal.filter(|_| (is_due || is_outdated) && is_idle && self.get_progress().is_none())
+        if let Some(seal) = seal.filter(|_| is_idle && self.get_progress().is_none())
+            && self.download.as_ref().map_or(is_due, |it| is_outdated(it, seal))
         {
             let manifest = stores.snapshots.read_manifest(seal.segment_index).map_err(Into::into);
             let manifest = ignore_read_error(manifest)

@@ -184,16 +184,18 @@ impl Joining {
         Ok(())
     }
 
+    /// Returns whether a snapshot has become complete.
     pub fn poll(
         &mut self,
-        log: &mut Log,
+        (log, chain): (&mut Log, &ConfigurationChain),
         catch_up: &mut CatchUp,
         (fetcher, has_room): (&mut StripeFetcher, bool),
         sources: &mut Sources,
         effects: &mut Effects,
-    ) {
-        let Some(stores) = &self.stores else { return };
-        self.joiner.poll(stores, log, catch_up, sources, effects);
+    ) -> Result<bool, HaltReason> {
+        let Some(stores) = &self.stores else { return Ok(false) };
+        let has_stored_snapshot =
+            self.joiner.poll(stores, (log, chain), catch_up, sources, effects)?;
         // The link belongs to catch-up first.
         if !self.joiner.is_far_behind && log.has_reached_epoch() {
             self.tables.poll(stores, sources, effects);
@@ -201,5 +203,6 @@ impl Joining {
         } else {
             self.segments.close_segment();
         }
+        Ok(has_stored_snapshot)
     }
 }

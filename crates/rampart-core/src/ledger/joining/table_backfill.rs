@@ -1,4 +1,5 @@
 //! Fetches the stripe tables before a snapshot, newest first. Each extends the stored Merkle tree.
+//! The same pass then reads the table of each recorded seal once, and replaces it if it is damaged.
 
 use super::{RETRY_DELAY, Step, start_job};
 use crate::Timestamp;
@@ -6,35 +7,57 @@ use crate::ledger::StoreError;
 use crate::ledger::effects::Effects;
 use crate::ledger::sealing::{HistoryStores, StoredTable};
 use crate::ledger::sync::Sources;
-use crate::protocol::DataRequest;
+use crate::protocol::{DataRequest, PositionRange};
 use rampart_types::{Digest, Position, Seal};
 
 /// The number of tables that one job reads, and that are then requested together.
 const TABLES_PER_STEP: usize = 32;
 
-/// The seals whose tables are missing, or an error.
-pub(in crate::ledger) struct TableStep(Result<Vec<Seal>, StoreError>);
+/// The seals whose tables are missing and the positions that are not checked yet, or an error.
+pub(in crate::ledger) struct TableStep(Result<(Vec<Seal>, PositionRange), StoreError>);
 
 #[derive(Default)]
 pub(super) struct TableBackfill {
     missing_seals: Vec<Seal>,
     received_tables: Vec<StoredTable>,
+    /// The positions whose tables are yet to be checked.
+    unchecked_range: PositionRange,
     has_job: bool,
     retry_at: Timestamp,
 }
 
-fn store_tables(stores: &HistoryStores, tables: &[StoredTable]) -> Result<Vec<Seal>, StoreError> {
+/// Returns the positions of the next tables to read. Those that extend the tree come first.
+fn select_range(stores: &HistoryStores, unchecked_range: PositionRange) -> PositionRange {
+    match stores.log.get_missing_table_size() {
+        Position(0) => unchecked_range,
+        last => PositionRange { first: Position(1), last },
+    }
+}
+
+fn find_last_seal(stores: &HistoryStores, range: PositionRange) -> Option<Seal> {
+    stores.log.find_seal(range.last).filter(|_| range.get_entry_count() > 0)
+}
+
+fn store_tables(
+    stores: &HistoryStores,
+    tables: &[StoredTable],
+    mut unchecked_range: PositionRange,
+) -> Result<(Vec<Seal>, PositionRange), StoreError> {
     tables.iter().try_for_each(|table| stores.shards.write_table(table))?;
-    let (mut position, mut missing_seals) = (stores.log.get_missing_table_size(), Vec::new());
+    let (mut range, mut missing_seals) = (select_range(stores, unchecked_range), Vec::new());
+    let is_check = range == unchecked_range;
     for _ in 0..TABLES_PER_STEP {
-        let Some(seal) = stores.log.find_seal(position) else { break };
+        let Some(seal) = find_last_seal(stores, range) else { break };
         match stores.shards.read_sealed_table(&seal)? {
             Some(stored) => stores.log.prepend_table(&stored.table)?,
             None => missing_seals.push(seal),
         }
-        position = seal.first_position - 1;
+        range.last = seal.first_position - 1;
     }
-    Ok(missing_seals)
+    if is_check {
+        unchecked_range = range;
+    }
+    Ok((missing_seals, unchecked_range))
 }
 
 impl TableBackfill {
@@ -62,10 +85,14 @@ impl TableBackfill {
     pub fn handle_step(&mut self, TableStep(result): TableStep, now: Timestamp) -> Option<String> {
         self.has_job = false;
         self.retry_at = if result.is_ok() { now } else { now + RETRY_DELAY };
-        result
-            .map(|seals| seals.into_iter().for_each(|it| self.request_table(it)))
-            .err()
-            .map(|it| it.to_string())
+        match result {
+            Ok((missing_seals, unchecked_range)) => {
+                missing_seals.into_iter().for_each(|it| self.request_table(it));
+                self.unchecked_range = unchecked_range;
+                None
+            }
+            Err(error) => Some(error.to_string()),
+        }
     }
 
     pub fn poll(&mut self, stores: &HistoryStores, sources: &mut Sources, effects: &mut Effects) {
@@ -74,14 +101,18 @@ impl TableBackfill {
         for Seal { segment_index, generation, .. } in self.missing_seals.iter().copied() {
             sources.request_data(DataRequest::StripeTable { segment_index, generation });
         }
+        if !self.has_job && find_last_seal(stores, self.unchecked_range).is_none() {
+            self.unchecked_range = stores.log.take_unchecked_table_positions().into();
+        }
+        let unchecked_range = self.unchecked_range;
+        let next_seal = find_last_seal(stores, select_range(stores, unchecked_range));
         let has_work = !self.received_tables.is_empty()
-            || (self.missing_seals.is_empty()
-                && stores.log.find_seal(stores.log.get_missing_table_size()).is_some());
+            || (self.missing_seals.is_empty() && next_seal.is_some());
         if has_work && !self.has_job && effects.check_deadline(self.retry_at) {
             let tables = std::mem::take(&mut self.received_tables);
             self.has_job = true;
             start_job(stores, effects, move |_, stores| {
-                Step::Tables(TableStep(store_tables(stores, &tables)))
+                Step::Tables(TableStep(store_tables(stores, &tables, unchecked_range)))
             });
         }
     }

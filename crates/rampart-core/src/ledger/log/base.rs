@@ -1,17 +1,15 @@
 //! A log that starts at a snapshot: its installation, and the state that no stored entry gives (N2).
 
-use super::{Log, ignore_read_error};
+use super::{Log, ignore_corruption, ignore_read_error};
+use crate::Timestamp;
 use crate::ledger::effects::Effects;
 use crate::ledger::sealing::HistoryStores;
-use crate::ledger::snapshot::{LogBase, Snapshot};
+use crate::ledger::snapshot::{LogBase, SNAPSHOT_RETRY_DELAY, Snapshot};
 use crate::ledger::{CertifiedBlock, HaltReason, StoreError};
 use crate::protocol::PositionRange;
 use rampart_types::Position;
 use rampart_types::merkle::MerkleFrontier;
-use std::time::Duration;
 
-/// The wait after a snapshot could not be read. Peers replace its damaged chunks meanwhile.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The keys of a snapshot that load in the time of one stored entry. It has up to a window of them.
 const SNAPSHOT_KEYS_PER_ENTRY: u64 = 8;
 
@@ -48,6 +46,10 @@ impl Log {
         tracing::info!(position = base.get_log_size().0, "installing a snapshot");
         self.control.restart_from(base.get_log_size(), base.control_state.clone());
         self.control.apply_block(&block, None)?;
+        // A halted server could not fetch the entries before the snapshot again (M12).
+        if let Some(state) = self.control.get_state().filter(|it| !it.is_version_supported()) {
+            return Err(HaltReason::UpgradeRequired(state.get_configuration().protocol_version));
+        }
         self.admit_entries(&mut block.entries)?;
         self.store.install_base(&base)?;
         self.executed_commits.clear();
@@ -63,6 +65,7 @@ impl Log {
     /// can be read in this poll.
     pub(super) fn load_replay_keys(&mut self, effects: &mut Effects) -> Result<bool, StoreError> {
         let Some(stores) = self.store.get_history_stores() else { return Ok(true) };
+        let retry_at = std::mem::replace(&mut self.base_retry_at, Timestamp::ZERO);
         let is_first_call = !std::mem::replace(&mut self.has_read_snapshot, true);
         if self.unread_range.first >= stores.log.get_first_position() {
             // Without a usable snapshot, the stored entries give the same keys.
@@ -72,16 +75,19 @@ impl Log {
         }
         // The first block after an installation is not synced yet.
         if stores.log.get_log_size() < stores.log.get_first_position()
-            || !effects.check_deadline(self.base_retry_at)
+            || !effects.check_deadline(retry_at)
         {
+            self.base_retry_at = retry_at;
             return Ok(false);
         }
         for snapshot in stores.iter_base_snapshots()?.rev() {
-            if self.record_snapshot_keys(&stores, &snapshot?, effects)? {
+            if let Some(snapshot) = ignore_corruption(snapshot)?
+                && self.record_snapshot_keys(&stores, &snapshot, effects)?
+            {
                 return Ok(false);
             }
         }
-        self.base_retry_at = effects.now + RETRY_DELAY;
+        self.base_retry_at = effects.now + SNAPSHOT_RETRY_DELAY;
         Ok(false)
     }
 
@@ -120,8 +126,9 @@ impl Log {
         Ok(is_intact)
     }
 
-    /// Returns whether [`Self::load_replay_keys`] has ever found no intact snapshot.
+    /// Returns whether the last search for the control state or the replay keys has found no intact snapshot.
     pub fn has_lacked_snapshot(&self) -> bool {
-        !self.base_retry_at.is_zero()
+        self.control.needs_snapshot()
+            || (!self.base_retry_at.is_zero() && self.is_rebuilding_replay_set())
     }
 }

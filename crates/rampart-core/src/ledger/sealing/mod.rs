@@ -52,6 +52,10 @@ pub trait SharedLog: Send + Sync {
     /// Returns the last position whose stripe root is not stored, or 0.
     fn get_missing_table_size(&self) -> Position;
 
+    /// Returns the positions of the segments whose first seals were recorded since the last call, or
+    /// all sealed positions if a damaged Merkle node has lacked its table meanwhile.
+    fn take_unchecked_table_positions(&self) -> RangeInclusive<Position>;
+
     /// Loads the sealed and stored snapshot of `manifest` for [`super::LedgerStore::install_base`].
     fn prepare_base(&self, manifest: &SnapshotManifest) -> Result<LogBase, BaseError>;
 
@@ -95,7 +99,9 @@ pub trait SharedLog: Send + Sync {
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError>;
 
-    fn read_root(&self, size: Position) -> Result<Digest, StoreError>;
+    /// Returns whether the log starts with `prefix`, which must end at a stripe that is stored or
+    /// precedes the first stored one.
+    fn has_prefix(&self, prefix: &MerkleFrontier) -> Result<bool, StoreError>;
 }
 
 /// What jobs read and write beside the ledger's thread.
@@ -112,7 +118,7 @@ impl HistoryStores {
         let size = Position(frontier.get_size());
         let is_stored =
             (self.log.get_first_position() - 1..=self.log.get_log_size()).contains(&size);
-        Ok(is_stored && self.log.read_root(size)? == frontier.compute_root())
+        Ok(is_stored && self.log.has_prefix(frontier)?)
     }
 
     /// Returns whether the synced log is known to have the segment of `stored`.

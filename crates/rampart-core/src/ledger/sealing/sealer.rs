@@ -91,6 +91,8 @@ pub(in crate::ledger) struct Sealer {
     body_poll: Option<BodyPoll>,
     /// The position of the last body or corrupt entry that has stopped a step.
     missing_position: Position,
+    /// Whether the last step has found no snapshot to continue from.
+    lacks_snapshot: bool,
     revision: u64,
     /// The numbers of enacted targets and of seals at the last poll.
     certified_counts: (usize, u64),
@@ -115,6 +117,7 @@ impl Sealer {
             busy_since: None,
             body_poll: None,
             missing_position: Position(0),
+            lacks_snapshot: false,
             revision: 0,
             certified_counts: (0, 0),
             newest_seal: None,
@@ -130,8 +133,17 @@ impl Sealer {
         self.revision
     }
 
-    /// Returns a sealed position whose body or entry no peer has sent. Only a later snapshot lets the encoding continue.
+    /// Repeats a failed step at once, because a snapshot has been fetched or repaired.
+    pub fn handle_stored_snapshot(&mut self, now: Timestamp) {
+        (self.retry_at, self.lacks_snapshot) = (now, false);
+    }
+
+    /// Returns a sealed position that the encoding or the log can pass only with a later snapshot: the
+    /// last pruned one if no snapshot is intact, or one whose body or entry no peer has sent.
     pub fn get_blocked_position(&self, log: &Log) -> Option<Position> {
+        if self.lacks_snapshot || log.has_lacked_snapshot() {
+            return Some(log.store.get_history_stores()?.log.get_first_position() - 1);
+        }
         let sealed_size = log.control.get_state()?.get_seals().get_sealed_size();
         let is_blocked = self.retry_delay >= MIN_BLOCKED_DELAY
             && self.status.encoded_size < self.missing_position;
@@ -154,6 +166,7 @@ impl Sealer {
         self.revision = worker.revision;
         let has_failed_check = worker.has_failed_check;
         self.worker = Some(worker);
+        self.lacks_snapshot = matches!(result, Err(SealingError::NoSnapshot));
         match result {
             Ok(()) if has_failed_check => {}
             Ok(()) if has_new_seal || self.status.encoded_size > self.max_encoded_size => {

@@ -40,7 +40,7 @@ pub(super) enum SealingError {
         "the generation of segment {0} without its erased bodies is not computed yet: a table, a stripe or a body is missing"
     )]
     NoGeneration(u64),
-    #[error("no intact snapshot precedes the stored entries")]
+    #[error("no intact snapshot precedes the stored entries; one is being fetched")]
     NoSnapshot,
     #[error("the certified seal of segment {0} differs from the one that this server has computed")]
     Mismatch(u64),

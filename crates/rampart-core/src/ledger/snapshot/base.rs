@@ -5,7 +5,13 @@ use crate::ledger::Executor;
 use crate::ledger::control::ControlState;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{DayEnd, Position};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
+
+/// The wait after a snapshot could not be read. Peers replace its damaged chunks meanwhile.
+pub(in crate::ledger) const SNAPSHOT_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The error of a command that needs a snapshot, and cannot fetch one.
+pub(in crate::ledger) const NO_SNAPSHOT_MESSAGE: &str =
+    "no intact snapshot precedes the stored entries; a running server fetches one from its peers";
 
 /// A snapshot whose registrations the store has loaded.
 pub struct LogBase {

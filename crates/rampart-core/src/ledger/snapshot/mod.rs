@@ -6,6 +6,7 @@ mod manifest;
 mod store;
 
 pub use base::{BaseError, LogBase};
+pub(super) use base::{NO_SNAPSHOT_MESSAGE, SNAPSHOT_RETRY_DELAY};
 pub(super) use builder::SnapshotBuilder;
 pub use manifest::*;
 pub use store::SnapshotStore;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rampart_core::ledger::sealing::{HistoryStores, ShardStore, SharedLog};
 use rampart_core::ledger::snapshot::{BaseError, LogBase, SnapshotManifest};
 use rampart_core::ledger::{DiskUsage, ObjectStore, StoreError};
+use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -79,6 +80,10 @@ impl SharedLog for LogReader {
         Position(self.log.tree.get_missing_prefix().get_size())
     }
 
+    fn take_unchecked_table_positions(&self) -> RangeInclusive<Position> {
+        self.log.segments.seals.take_unchecked_table_positions()
+    }
+
     fn prepare_base(&self, manifest: &SnapshotManifest) -> Result<LogBase, BaseError> {
         self.log.prepare_base(manifest)
     }
@@ -139,7 +144,7 @@ impl SharedLog for LogReader {
         self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)
     }
 
-    fn read_root(&self, size: Position) -> Result<Digest, StoreError> {
-        self.log.read_tree(&self.log.get_served_tip(), |tree| tree.read_subtree_hash(0..size.0))
+    fn has_prefix(&self, prefix: &MerkleFrontier) -> Result<bool, StoreError> {
+        self.log.read_tree(&self.log.get_served_tip(), |tree| tree.has_prefix(prefix))
     }
 }
