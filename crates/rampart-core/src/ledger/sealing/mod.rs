@@ -99,6 +99,8 @@ pub trait SharedLog: Send + Sync {
         max_bytes: usize,
     ) -> Result<(Bytes, u64), StoreError>;
 
+    fn read_root(&self, size: Position) -> Result<Digest, StoreError>;
+
     /// Returns whether the log starts with `prefix`, which must end at a stripe that is stored or
     /// precedes the first stored one.
     fn has_prefix(&self, prefix: &MerkleFrontier) -> Result<bool, StoreError>;

@@ -144,6 +144,10 @@ impl SharedLog for LogReader {
         self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)
     }
 
+    fn read_root(&self, size: Position) -> Result<Digest, StoreError> {
+        self.log.read_tree(&self.log.get_served_tip(), |tree| tree.read_subtree_hash(0..size.0))
+    }
+
     fn has_prefix(&self, prefix: &MerkleFrontier) -> Result<bool, StoreError> {
         self.log.read_tree(&self.log.get_served_tip(), |tree| tree.has_prefix(prefix))
     }
