@@ -5,7 +5,7 @@ use crate::Home;
 use crate::stores::ownership::{MissingMarkerError, OwnedStore, StoreOwner};
 use crate::stores::{StoreUrl, UploadSettings, transfer::copy_object};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_core::ledger::sealing::SharedLog;
+use rampart_core::ledger::ServedLog;
 use rampart_storage::checksum::{read_sealed_file, write_sealed_file};
 use rampart_storage::{FileDisk, LogReader};
 use rampart_types::{ConfigurationNumber, Digest, Epoch, Position};

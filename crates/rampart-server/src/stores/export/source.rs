@@ -3,7 +3,7 @@
 use super::{SegmentName, SegmentReader, SegmentWriter};
 use crate::ServerHandle;
 use crate::stores::transfer::ObjectReader;
-use rampart_core::ledger::{ObjectStore, StoreError, sealing::SharedLog};
+use rampart_core::ledger::{ObjectStore, ServedLog, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{EntryPage, MAX_STRIPE_PAGE_BYTES};
 use rampart_types::{
