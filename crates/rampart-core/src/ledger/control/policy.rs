@@ -1,6 +1,7 @@
 //! The proposals for which a server votes without its operator (M3).
 
-use super::{ControlState, Observations, Proposal, Stage, plan_proposal};
+use super::queue::keeps_no_votes;
+use super::{ControlState, Observations, PROPOSAL_LIFETIME_DAYS, Proposal, Stage, plan_proposal};
 use rampart_types::{
     Action, Configuration, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, MemberId, ParameterValue,
     Record,
@@ -54,6 +55,7 @@ impl VotePolicy {
         let supported = state.get_proposals().values().filter(|proposal| {
             proposal.lacks_vote(own_index)
                 && self.supports_proposal(state, proposal, observations)
+                && !state.may_have_dropped_no_vote(own_id, proposal)
                 && proposal.actions.iter().all(is_permitted)
                 && plan_proposal(configuration, &*proposal.actions).is_ok()
         });
@@ -114,6 +116,24 @@ impl Proposal {
 }
 
 impl ControlState {
+    /// Returns whether a rotation of `member_id` can have deleted its no vote on the open `proposal`.
+    /// It follows from the state alone, so it also holds after a lost disk.
+    fn may_have_dropped_no_vote(&self, member_id: &MemberId, proposal: &Proposal) -> bool {
+        let key_changes =
+            self.activated_changes.iter().rev().filter(|it| it.change.dealings_digest.is_some());
+        // A proposal that passes gets a later `queued_at`, and only a later change of keys or members
+        // reopens it. Its day of creation then tells whether it can precede the rotation.
+        let (progress, mut key_changes) = (&proposal.progress, key_changes.peekable());
+        key_changes.peek().is_some_and(|it| progress.queued_at.position <= it.final_time.position)
+            && key_changes.any(|it| {
+                progress.expiry_day <= it.final_time.day + PROPOSAL_LIFETIME_DAYS
+                    && !keeps_no_votes(&it.change)
+                    && (it.change.members.iter()).any(|member| {
+                        member.id == *member_id && member.identity_key.0 != member.id.0
+                    })
+            })
+    }
+
     /// Returns the number of members that implement `version`, which is above the active one.
     pub fn count_members_with_version(&self, version: u32) -> usize {
         let members = self.get_configuration().members.iter();

@@ -16,6 +16,12 @@ use std::sync::Arc;
 /// after which a first change aborts. Two of them enclose at least one whole day.
 const TIMEOUT_DAYS: u32 = 2;
 
+/// Returns whether the no votes of a member outlast its rotation in `change`. A rotation never
+/// changes the protocol version.
+pub(super) fn keeps_no_votes(change: &ConfigurationChange) -> bool {
+    change.protocol_version >= 9
+}
+
 impl Proposal {
     /// Passes or cancels the proposal if its votes say so, and returns whether it has done either.
     pub(super) fn count_votes(&mut self, committee: Committee, now: LogTime) -> bool {
@@ -78,14 +84,16 @@ impl ControlState {
         state.handover.record_change(&previous, members, &state.announcements, now);
         state.proposals.retain(|member_id, _| members.find_by_id(member_id).is_some());
         state.requests.retain(|member_id, _| members.find_by_id(member_id).is_some());
-        // A vote lapses when its key leaves.
-        let translate_votes = |votes: ServerSet| -> ServerSet {
+        // A vote lapses when its key leaves, or with `is_kept` when its member does.
+        let translate_votes = |votes: ServerSet, is_kept: bool| -> ServerSet {
             let voters = votes.iter().map(|it| &previous.configuration.members[it.as_usize()]);
+            let voters =
+                voters.filter_map(|it| if is_kept { members.find_by_id(&it.id) } else { Some(it) });
             voters.filter_map(|voter| Some(members.find_by_key(&voter.identity_key)?.0)).collect()
         };
         for proposal in state.proposals.values_mut() {
-            proposal.yes_votes = translate_votes(proposal.yes_votes);
-            proposal.no_votes = translate_votes(proposal.no_votes);
+            proposal.yes_votes = translate_votes(proposal.yes_votes, false);
+            proposal.no_votes = translate_votes(proposal.no_votes, keeps_no_votes(&change));
             if proposal.progress.is_passed() && proposal.yes_votes.len() < committee.get_quorum() {
                 proposal.progress.stage = Stage::Voting;
             }

@@ -173,3 +173,35 @@ fn policies_alone_never_leave_fewer_than_min_member_count() {
     }
     assert_eq!(log.state.get_configuration().members.len(), 28);
 }
+
+#[test]
+fn policy_never_overrides_a_no_vote_after_a_key_rotation() {
+    for version in [8, 9] {
+        let mut log = TestLog::new(4);
+        if version > GENESIS_PROTOCOL_VERSION {
+            log.pass_proposal(0, [Action::SetProtocolVersion(version)]);
+            log.activate_change();
+        }
+        let followed_members = [log.founders[0], log.founders[1], log.founders[3]].into();
+        let mut voter =
+            TestVoter::new(&log, 2, VotePolicy { followed_members, ..Default::default() });
+        let open_proposal = |log: &mut TestLog, founder: usize| {
+            let id = log.propose(founder, [set_parameter("gc_depth", 50)]);
+            log.cast_vote(usize::from(founder == 0), id, true);
+            id
+        };
+        let (declined, unvoted) = (open_proposal(&mut log, 0), open_proposal(&mut log, 1));
+        log.cast_vote(2, declined, false);
+        let descriptor = create_descriptor(1, "server-2");
+        log.send_request(2, RequestAction::RotateKeys(descriptor.clone()));
+        log.announce_key(&descriptor, Some(2));
+        log.activate_change();
+        let later = open_proposal(&mut log, 3);
+        voter.run_hours(&log, 4 * 24, &[], true);
+        let is_supported = [declined, unvoted, later].map(|id| voter.supports_proposal(&log, id));
+        assert_eq!(is_supported, [false, version == 9, true], "version {version}");
+        // Version 8 must execute as release 0.4.0 does.
+        let no_votes = log.state.get_proposals()[&log.founders[0]].no_votes;
+        assert_eq!(no_votes.contains(ServerIndex(2)), version == 9);
+    }
+}
