@@ -164,6 +164,10 @@ pub enum ConfigError {
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
     #[error("peer address {0:?} is invalid; expected HOST:PORT, such as \"a.example.org:7100\"")]
     InvalidPeerAddress(String),
+    #[error(
+        "no other host can dial {0}; expected the IP address or DNS name at which peers reach the server"
+    )]
+    UnreachablePeerAddress(PeerAddress),
     #[error("api_socket_path is {0:?}; expected an absolute path")]
     RelativeSocketPath(PathBuf),
     #[error("signature_backend is invalid: {0}")]
@@ -273,6 +277,11 @@ impl Config {
         if let Some(path) = config.api_socket_path.clone().filter(|path| path.is_relative()) {
             return Err(ConfigError::RelativeSocketPath(path));
         }
+        config
+            .public_address
+            .as_ref()
+            .map(|it| PeerAddress::parse_destination(it.as_str()))
+            .transpose()?;
         config.select_signature_backend()?;
         config.validate_upstreams()?;
         config.parse_store_urls()?;
@@ -541,6 +550,21 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
 ];
 
 impl PeerAddress {
+    /// Parses an address for other hosts, which excludes unspecified, multicast and broadcast ones.
+    pub fn parse_destination(text: &str) -> Result<Self, ConfigError> {
+        let address = text.parse()?;
+        match text.parse::<SocketAddr>().map(|it| it.ip().to_canonical()) {
+            Ok(ip)
+                if ip.is_unspecified()
+                    || ip.is_multicast()
+                    || ip == std::net::Ipv4Addr::BROADCAST =>
+            {
+                Err(ConfigError::UnreachablePeerAddress(address))
+            }
+            _ => Ok(address),
+        }
+    }
+
     /// Returns `HOST:PORT`.
     pub fn as_str(&self) -> &str {
         &self.0

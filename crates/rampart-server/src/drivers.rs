@@ -248,7 +248,10 @@ impl Drivers {
                     LedgerOutput::Job(job) => self.spawn_ledger_job(job),
                     LedgerOutput::Served(block) => self.handle.publish_block(block),
                     LedgerOutput::Control(state) => self.handle.publish_control_state(state),
-                    LedgerOutput::Chain(chain) => self.handle.publish_chain(chain),
+                    LedgerOutput::Chain(chain) => {
+                        self.network.iter().for_each(|network| network.set_chain(chain.clone()));
+                        self.handle.publish_chain(chain)
+                    }
                     LedgerOutput::Peers(directory) => self.update_peers(directory),
                     LedgerOutput::Status(status) => *shared.ledger_status.lock() = status.into(),
                     LedgerOutput::Stripe(position, stripe) => {

@@ -11,14 +11,17 @@
 //! | `erased-by-order` | the events that enacted orders have erased |
 //! | `stamp.json` | the generation that `data/` has reached |
 //! | `configurations.json` | the chain, after a change |
+//! | `addresses.json` | the peers' addresses that `config.toml` lacks |
 //! | `keys/` | secret keys, readable by the owner only |
 //! | `data/` | the write-ahead log and the ledger |
 
+mod addresses;
 mod erased;
 mod keyring;
 mod migration;
 mod ordered;
 
+pub(crate) use addresses::collect_addresses;
 pub(crate) use erased::ErasureWatcher;
 pub(crate) use ordered::OrderRecorder;
 mod mirror;

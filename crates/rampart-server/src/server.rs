@@ -14,7 +14,7 @@ use crate::{
     ServerHandle, generate_seed, get_version, read_clock, supervision,
 };
 use anyhow::{Context as _, Result, anyhow};
-use futures::future::{join, join5};
+use futures::future::{join3, join5};
 use rampart_core::Context;
 use rampart_core::consensus::{ConfigurationSwitch, Consensus, ConsensusConfig, ConsensusSetup};
 use rampart_core::ledger::{
@@ -156,7 +156,7 @@ async fn serve_until_signal(
                 result.context("the API has failed").map(|()| None) }
     epoch = membership::wait_for_later_epoch(&handle) => Ok(Some(epoch)),
             _ = join5(
-                join(renewer.clone().renew_regularly(), membership::maintain_home(handle.clone(), home.clone(), drivers.clone())),
+                join3(renewer.clone().renew_regularly(), membership::maintain_home(handle.clone(), home.clone(), drivers.clone()), membership::store_addresses(&handle, home)),
                 crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),
                 monitor_health(handle.clone()),
                 monitor_disk_space(handle.clone(), home.get_data_directory()),
@@ -351,6 +351,9 @@ fn start_ledger(
     let ledger_config = LedgerConfig {
         keyring: handle.0.keyring.clone().map(|keyring| keyring as _),
         known_transitions,
+        known_addresses: handle
+            .get_member_id()
+            .map(|id| home.read_known_addresses(&context.federation, (id, handle.get_config()))),
         history_bytes_per_second: handle
             .get_config()
             .get_history_bytes_per_second(context.federation.committee),

@@ -2,7 +2,7 @@
 //!
 //! The chain runs ahead of the log, because a certificate of later members verifies only under it.
 
-use super::control::ControlState;
+use super::control::{ActivatedChange, ControlState};
 use super::effects::Effects;
 use super::log::{Log, ignore_read_error};
 use super::sync::Sources;
@@ -165,6 +165,23 @@ impl ChainFetcher {
         Ok(())
     }
 
+    /// Takes a transition from outside the links (M14). Anyone can replay one that a resume has
+    /// voided, so it must lie beyond the log or be part of it.
+    pub fn handle_unlinked_transition(
+        &mut self,
+        log: &mut Log,
+        transition: Transition,
+    ) -> Result<(), StoreError> {
+        let changes = log.control.get_state().map_or(&[][..], |it| it.get_activated_changes());
+        let activated = changes.get(self.get_number().0 as usize);
+        if compare_with_log(log, activated, &transition) != Some(false)
+            && let Err(error) = self.add_transition(&mut *log.store, transition)?
+        {
+            tracing::warn!(%error, "ignoring a certified transition");
+        }
+        Ok(())
+    }
+
     /// Returns whether the chain has the members that `checkpoint` names. Otherwise asks its `sender`.
     pub fn check_committee(
         &mut self,
@@ -242,17 +259,8 @@ impl ChainFetcher {
         }
         let (chain, number) = (self.chain.clone(), ConfigurationNumber(self.checked_count as u32));
         let Some(transition) = chain.list_transitions_after(number).first() else { return Ok(()) };
-        let Checkpoint { log_size, log_root, .. } = transition.certificate.checkpoint;
-        let is_kept = match state.get_activated_changes().get(self.checked_count) {
-            Some(activated) => {
-                let root = ignore_read_error(log.store.read_root(activated.final_time.position));
-                activated.matches_transition(transition, &root.unwrap_or(log_root))
-            }
-            None if log_size > log.get_head().log_size && !is_voided(transition, &*log.store) => {
-                return Ok(());
-            }
-            None => false,
-        };
+        let activated = state.get_activated_changes().get(self.checked_count);
+        let Some(is_kept) = compare_with_log(log, activated, transition) else { return Ok(()) };
         effects.schedule_poll(effects.now);
         if is_kept {
             self.checked_count += 1;
@@ -294,6 +302,24 @@ impl ChainFetcher {
                 LedgerMessage::Transition(Box::new(transition.clone())),
             );
         }
+    }
+}
+
+/// Returns whether `log` has `transition`, or `None` if it may still reach it. `activated` is the
+/// log's change with the same number.
+fn compare_with_log(
+    log: &Log,
+    activated: Option<&ActivatedChange>,
+    transition: &Transition,
+) -> Option<bool> {
+    let Checkpoint { log_size, log_root, .. } = transition.certificate.checkpoint;
+    match activated {
+        Some(activated) => {
+            let root = ignore_read_error(log.store.read_root(activated.final_time.position));
+            Some(activated.matches_transition(transition, &root.unwrap_or(log_root)))
+        }
+        None if log_size > log.get_head().log_size && !is_voided(transition, &*log.store) => None,
+        None => Some(false),
     }
 }
 

@@ -28,6 +28,8 @@ pub struct LedgerConfig {
     pub keyring: Option<Arc<dyn super::Keyring>>,
     /// Unverified elements of the chain from outside `data/`, in order.
     pub known_transitions: Vec<Transition>,
+    /// The addresses from outside the log. With `None` the server exchanges none with its peers (M15).
+    pub known_addresses: Option<super::KnownAddresses>,
     /// The servers that get the peer indexes after the founders', in order.
     pub reserved_peers: Vec<MemberId>,
     /// The rate of each of these: the backfill, shard repair, and the fragments that peers request.
@@ -56,6 +58,7 @@ impl Default for LedgerConfig {
             max_verification_job_count: 16,
             keyring: None,
             known_transitions: Vec::new(),
+            known_addresses: None,
             reserved_peers: Vec::new(),
             history_bytes_per_second: 2_500_000,
             disk_limit: None,
@@ -75,6 +78,8 @@ pub enum LedgerInput {
     Request(LedgerRequest),
     /// A verified certificate that a client has presented (R7).
     Evidence(Box<CommitCertificate>),
+    /// An element of the chain from a connection that is no link (M14).
+    Transition(Box<Transition>),
     /// Asks for the sealed stripe with this position (H4). The caller limits the rate.
     ReadStripe(Position),
     /// The result of [`LedgerJob::run`]. Jobs may complete in any order, and none may be dropped.

@@ -84,18 +84,22 @@ impl Ledger {
         let day = log.get_head().day;
         let mut current_day =
             CurrentDay::new(federation.clone(), config.chain_job_iterations, day, now);
-        let progress_recorder =
-            ProgressRecorder::open(&*log.store, context.clone(), &mut current_day, now)?;
-        let verified_day = progress_recorder.get_stored_verified_day();
-        let max_job_count = config.max_verification_job_count;
-        let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
-        let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
-        let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let member_id = config.keyring.as_ref().map(|keyring| keyring.get_member_id());
         // A founder can also seal without a keyring, which only changes of members need.
         let member_id = member_id.or_else(|| {
             context.is_member().then(|| context.federation.get_member(context.own_index).id)
         });
+        let progress_recorder = ProgressRecorder::open(
+            &*log.store,
+            (context.clone(), member_id),
+            &mut current_day,
+            now,
+        )?;
+        let verified_day = progress_recorder.get_stored_verified_day();
+        let max_job_count = config.max_verification_job_count;
+        let stored_halt = HaltReason::read_record(&*log.store, federation.epoch)?;
+        let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
+        let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let mut ledger = Self {
             evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
             joining: Joining::new(&context, &config, &log),
@@ -172,6 +176,10 @@ impl Ledger {
             LedgerInput::Request(LedgerRequest::StopDag) => self.membership.dag_number = None,
             LedgerInput::Request(LedgerRequest::Observe(peer, certificate)) => {
                 _ = self.observe_certificate(peer, &certificate)
+            }
+            LedgerInput::Transition(transition) => {
+                self.chain.handle_unlinked_transition(&mut self.log, *transition)?;
+                self.publish_chain();
             }
             LedgerInput::ReadStripe(position) => self.history.start_read(position, effects.now),
             LedgerInput::JobCompleted(result) => match result.0 {
@@ -328,6 +336,12 @@ impl Ledger {
             }
             LedgerMessage::Record(payload) => {
                 self.membership.handle_record(&self.log, sender, payload, effects)
+            }
+            LedgerMessage::AddressRequest(ids) => {
+                self.membership.handle_address_request(sender, &ids, effects)
+            }
+            LedgerMessage::Addresses(addresses) => {
+                self.membership.handle_addresses(sender, addresses)
             }
             LedgerMessage::Coin { dealings_digest, step } => {
                 self.membership.handle_step(sender, dealings_digest, step, effects)

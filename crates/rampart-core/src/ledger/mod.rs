@@ -38,7 +38,7 @@ pub use interface::*;
 pub use job::*;
 pub use joining::JoiningStatus;
 pub use machine::Ledger;
-pub use membership::{Keyring, read_member_context};
+pub use membership::{Keyring, KnownAddresses, read_member_context};
 pub use object_store::*;
 pub use served_log::ServedLog;
 pub use store::*;

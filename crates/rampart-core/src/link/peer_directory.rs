@@ -17,12 +17,23 @@ pub struct PeerEntry {
     pub identity_keys: Vec<IdentityKey>,
     /// The `HOST:PORT` that the log has for it.
     pub address: Option<String>,
+    /// Further addresses, from peers and from earlier processes (M15).
+    pub address_hints: Vec<String>,
 }
 
 impl PeerEntry {
     /// Returns the entry of a server that has no address in the log.
     pub fn new(id: MemberId, identity_key: IdentityKey) -> Self {
-        Self { id, identity_keys: vec![identity_key], address: None }
+        Self { id, identity_keys: vec![identity_key], address: None, address_hints: Vec::new() }
+    }
+
+    /// Iterates over the announced address and the hints.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &String> {
+        self.address.iter().chain(&self.address_hints)
+    }
+
+    fn without_link(id: MemberId) -> Self {
+        Self { id, identity_keys: Vec::new(), address: None, address_hints: Vec::new() }
     }
 }
 
@@ -113,6 +124,11 @@ impl PeerDirectory {
         self.indexes.get(id).copied()
     }
 
+    /// Returns the entry of the server with `id`.
+    pub fn find_entry(&self, id: &MemberId) -> Option<&PeerEntry> {
+        Some(&self.entries[self.find_by_id(id)?.as_usize()])
+    }
+
     /// Returns the peer that `key` authenticates.
     pub fn find_by_key(&self, key: &IdentityKey) -> Option<ServerIndex> {
         let index = self.entries.iter().position(|entry| entry.identity_keys.contains(key))?;
@@ -128,7 +144,7 @@ impl PeerDirectory {
     pub fn reserve_index(&mut self, id: MemberId) {
         if !self.indexes.contains_key(&id) && self.entries.len() < MAX_SERVER_COUNT {
             self.indexes.insert(id, ServerIndex(self.entries.len() as u16));
-            self.entries.push(PeerEntry { id, identity_keys: Vec::new(), address: None });
+            self.entries.push(PeerEntry::without_link(id));
         }
     }
 
@@ -142,7 +158,7 @@ impl PeerDirectory {
         let unused = ServerSet::from_prefix(self.entries.len()) - kept;
         for index in unused.iter() {
             let entry = &mut self.entries[index.as_usize()];
-            (entry.identity_keys, entry.address) = (Vec::new(), None);
+            *entry = PeerEntry::without_link(entry.id);
         }
         let (mut free_indexes, mut indexes) = (unused.iter(), Vec::new());
         for peer in peers {

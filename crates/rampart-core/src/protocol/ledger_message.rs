@@ -5,8 +5,8 @@ use super::{ForkProof, PrefixProof};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::fragments::FragmentSet;
 use rampart_types::{
-    BlsSignature, CertifiedState, CommitCertificate, ConfigurationNumber, Day, Digest, Position,
-    Seal, ServerIndex, SignatureShare, Transition,
+    BlsSignature, CertifiedState, CommitCertificate, ConfigurationNumber, Day, Digest, MemberId,
+    Position, Seal, ServerIndex, SignatureShare, Transition,
 };
 use std::ops::RangeInclusive;
 
@@ -209,6 +209,10 @@ pub enum LedgerMessage {
     OldEntries { range: PositionRange, chunk: Box<LogChunk> },
     /// Answers [`DataRequest::Fragments`]. Many peers get one request, so the requester tracks it apart.
     Fragments(Box<FragmentReply>),
+    /// Asks for the addresses of these servers (M15).
+    AddressRequest(Vec<MemberId>),
+    /// Answers `AddressRequest`, with a `HOST:PORT` of each server for which the sender has one.
+    Addresses(Vec<(MemberId, String)>),
 }
 
 impl LedgerMessage {

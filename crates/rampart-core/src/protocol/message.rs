@@ -112,7 +112,10 @@ impl Message {
     /// Returns the first protocol version that has the message. A link whose peer lacks that version
     /// drops the message (M12).
     pub fn get_protocol_version(&self) -> u32 {
-        MIN_PROTOCOL_VERSION
+        match self {
+            Self::Ledger(LedgerMessage::AddressRequest(_) | LedgerMessage::Addresses(_)) => 9,
+            _ => MIN_PROTOCOL_VERSION,
+        }
     }
 
     /// Returns the name of the innermost variant, for metrics.

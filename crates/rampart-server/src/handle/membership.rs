@@ -64,6 +64,20 @@ impl ServerHandle {
         self.0.member_report.borrow().clone().unwrap_or_default()
     }
 
+    /// Returns whether this server is a member of the newest configuration, and lacks its keys. An
+    /// identity key that the chain lacks is no such case, because a later rotation can name it.
+    pub(crate) fn lacks_member_keys(&self) -> bool {
+        let (configuration, index) = self.0.configuration.lock().clone();
+        let Some((keyring, index)) = self.0.keyring.as_ref().zip(index) else { return false };
+        if self.get_control_state().is_none()
+            || keyring.has_keys(&configuration.members[index.as_usize()])
+        {
+            return false;
+        }
+        let (chain, key) = (self.get_chain(), keyring.derive_identity_key());
+        chain.iter_members(&self.get_federation().configuration).any(|it| it.identity_key == key)
+    }
+
     /// Returns the signer of a member whose keys are those of the newest configuration.
     pub(crate) fn get_signer(&self) -> Option<Arc<ServerSigner>> {
         let (configuration, index) = self.0.configuration.lock().clone();

@@ -156,6 +156,10 @@ impl Diagnosis<'_> {
                 CauseCode::Joining,
                 "this server is no member yet; the members link to it once a proposal to add it has passed, and it then joins by itself",
             ),
+            Role::Member if self.handle.lacks_member_keys() => (
+                CauseCode::KeysMissing,
+                "keys/ lacks the keys that the newest configuration names for this member, so it cannot sign; restore the backup of keys/ from after the last rotation, or see docs/operations.md",
+            ),
             Role::Member if self.handle.get_ledger_status().is_share_missing => (
                 CauseCode::ShareMissing,
                 "this server derives its share of the coin key, or recovers it from its peers, and signs nothing until then",
@@ -430,7 +434,7 @@ impl Diagnosis<'_> {
         let (code, message) = match (state, handle.get_ledger_status().catch_up_target) {
             (ServerState::Current, _) => return,
             _ if self.messages.contains_key(&CauseCode::DuplicateProcess) => return,
-            _ if [CauseCode::Removed, CauseCode::Leaving]
+            _ if [CauseCode::Removed, CauseCode::Leaving, CauseCode::KeysMissing]
                 .iter()
                 .any(|it| self.messages.contains_key(it)) =>
             {
@@ -513,8 +517,14 @@ impl Diagnosis<'_> {
         let peers = self.handle.list_peers();
         let unreachable = peers.iter().filter(|peer| !peer.is_connected);
         let unreachable: Vec<_> = unreachable.map(|peer| peer.index.to_string()).collect();
+        let advice = match unreachable.len() == peers.len() {
+            true => {
+                "; if this server has moved, or all of those have moved or left, run `rampart member set-address --home HOME --server URL HOST:PORT` with any member's API"
+            }
+            false => "",
+        };
         format!(
-            "this server reaches {} of {} peers, and a quorum needs {}; unreachable servers: {}",
+            "this server reaches {} of {} peers, and a quorum needs {}; unreachable servers: {}{advice}",
             peers.len() - unreachable.len(),
             peers.len(),
             self.handle.count_peers().required_count,

@@ -8,12 +8,11 @@ use crate::{files, generate_seed};
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use rampart_core::{Context, ledger::Keyring};
-use rampart_storage::atomic_file::create_private_file;
 use rampart_types::crypto::ceremony::CoinShare;
 use rampart_types::crypto::{
     FederationVerifier, OperatorSecrets, ServerSecrets, ServerSigner, SignatureBackend,
 };
-use rampart_types::{Federation, IdentityKey, MemberId};
+use rampart_types::{Federation, IdentityKey, Member, MemberId};
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use std::{fmt, fs, io, path::PathBuf, sync::Arc};
@@ -21,6 +20,7 @@ use std::{fmt, fs, io, path::PathBuf, sync::Arc};
 const MEMBER_FILE_NAME: &str = "member.json";
 /// The keys of a requested rotation, which replace all others after its switch.
 const NEXT_FILE_NAME: &str = "next.json";
+const TEMPORARY_FILE_NAME: &str = "next.tmp";
 /// The files of a founder, which hold its first keys.
 const FOUNDER_FILE_NAMES: [&str; 2] = ["server.json", "operator.json"];
 
@@ -100,22 +100,34 @@ impl Home {
         )
     }
 
-    /// Makes the keys of the rotation the only ones.
-    fn promote_next_keys(&self) -> io::Result<()> {
-        let ignore_absence = |result: io::Result<()>| {
-            result.or_else(|error| {
-                if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
-            })
-        };
+    /// Replaces the keys of a rotation, or deletes them. No open request may name the previous ones.
+    pub fn replace_next_keys(&self, keys: Option<&MemberKeys>) -> Result<()> {
+        self.delete_key_file(NEXT_FILE_NAME)?;
+        keys.map_or(Ok(()), |keys| self.write_next_keys(keys))
+    }
+
+    fn delete_key_file(&self, name: &str) -> Result<()> {
+        let path = self.get_key_path(name);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot delete {}", path.display())),
+        }
+    }
+
+    /// Makes `keys` the only ones. They come from memory, in case `next.json` has been deleted.
+    fn promote_next_keys(&self, keys: &MemberKeys) -> Result<()> {
         // After a crash in between, `next.json` still makes the server repeat all steps.
-        let next_path = self.get_key_path(NEXT_FILE_NAME);
-        let temporary_path = next_path.with_extension("tmp");
-        ignore_absence(fs::remove_file(&temporary_path))?;
-        create_private_file(&temporary_path, &fs::read(&next_path)?[..])?;
+        let temporary_path = self.get_key_path(TEMPORARY_FILE_NAME);
+        self.delete_key_file(TEMPORARY_FILE_NAME)?;
+        files::create_secret_file(&temporary_path, &serde_json::to_vec_pretty(keys)?)?;
         fs::rename(temporary_path, self.get_key_path(MEMBER_FILE_NAME))?;
-        for name in FOUNDER_FILE_NAMES.into_iter().chain([NEXT_FILE_NAME]) {
+        let identity_key = keys.secrets.derive_identity_key();
+        let is_next_used = self
+            .read_next_keys()?
+            .is_some_and(|it| it.secrets.derive_identity_key() == identity_key);
+        for name in FOUNDER_FILE_NAMES.into_iter().chain(is_next_used.then_some(NEXT_FILE_NAME)) {
             fs::File::open(self.get_keys_directory())?.sync_all()?;
-            ignore_absence(fs::remove_file(self.get_key_path(name)))?;
+            self.delete_key_file(name)?;
         }
         Ok(())
     }
@@ -128,6 +140,8 @@ struct HeldKeys {
     founder: Option<ServerSecrets>,
     /// That of the last context.
     signer: Option<Arc<ServerSigner>>,
+    /// Whether a passed change names these keys.
+    is_candidate: bool,
 }
 
 /// The keys of a running server.
@@ -156,6 +170,7 @@ impl HomeKeyring {
             next: home.read_next_keys()?.map(|it| it.secrets),
             founder,
             signer: None,
+            is_candidate: false,
         };
         Ok(Self { home: home.clone(), member_id, signature_backend, keys: keys.into() })
     }
@@ -203,27 +218,42 @@ impl HomeKeyring {
         else {
             return Ok(false);
         };
-        self.home.promote_next_keys().context("cannot delete the old keys in keys/")?;
+        self.home
+            .promote_next_keys(&MemberKeys { member_id: self.member_id, secrets: next.clone() })
+            .context("cannot delete the old keys in keys/")?;
         let mut keys = self.keys.lock();
         (keys.current, keys.next, keys.founder) = (next, None, None);
         Ok(true)
     }
 
     /// Replaces the certificate key with one that was never a member's, and deletes a founder's coin
-    /// share. The identity key stays for the links.
-    pub(crate) fn delete_certificate_key(&self) -> Result<()> {
+    /// share. The identity key stays for the links. Returns `false` for a candidate, which keeps all.
+    pub(crate) fn delete_certificate_key(&self) -> Result<bool> {
         let MemberKeys { member_id, secrets: unused } = MemberKeys::generate(Some(self.member_id))?;
-        let secrets = self.keys.lock().current.clone().replace_certificate_key(unused);
-        let identity_key = secrets.derive_identity_key();
-        if self.home.read_next_keys()?.is_some() {
-            fs::remove_file(self.home.get_key_path(NEXT_FILE_NAME))?;
+        // The ledger must not announce keys that are being deleted.
+        let mut keys = self.keys.lock();
+        if keys.is_candidate {
+            return Ok(false);
         }
-        self.home.write_next_keys(&MemberKeys { member_id, secrets: secrets.clone() })?;
-        {
-            let mut keys = self.keys.lock();
-            (keys.next, keys.signer) = (Some(secrets), None);
-        }
-        self.complete_rotation(&identity_key).map(drop)
+        let next =
+            MemberKeys { member_id, secrets: keys.current.clone().replace_certificate_key(unused) };
+        self.home.replace_next_keys(Some(&next))?;
+        self.home.promote_next_keys(&next).context("cannot delete the old keys in keys/")?;
+        (keys.current, keys.next, keys.founder, keys.signer) = (next.secrets, None, None, None);
+        Ok(true)
+    }
+
+    /// Returns whether this server holds both keys of `member`.
+    pub(crate) fn has_keys(&self, member: &Member) -> bool {
+        let keys = self.keys.lock();
+        [&keys.current].into_iter().chain(&keys.next).any(|it| {
+            (&it.derive_identity_key(), &it.derive_certificate_key()) == member.get_server_keys()
+        })
+    }
+
+    /// Returns the public key of the current identity key.
+    pub(crate) fn derive_identity_key(&self) -> IdentityKey {
+        self.keys.lock().current.derive_identity_key()
     }
 
     /// Returns the public key of the current certificate key.
@@ -243,9 +273,13 @@ impl Keyring for HomeKeyring {
         if !has_key(&keys.current) && !keys.next.as_ref().is_some_and(has_key) {
             // `rampart member rotate-keys` writes the file while the server runs.
             let next = self.home.read_next_keys().inspect_err(|error| tracing::warn!("{error:#}"));
-            keys.next = next.ok().flatten().map(|it| it.secrets);
+            keys.next = next.ok().flatten().map(|it| it.secrets).or(keys.next.take());
         }
         [&keys.current].into_iter().chain(&keys.next).find(|it| has_key(it)).cloned()
+    }
+
+    fn set_candidate(&self, is_candidate: bool) {
+        self.keys.lock().is_candidate = is_candidate;
     }
 
     fn create_context(
@@ -263,5 +297,42 @@ impl Keyring for HomeKeyring {
         self.build_context(federation, Some(&secrets))
             .inspect_err(|error| tracing::error!("{error:#}"))
             .ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_keyring(directory: &tempfile::TempDir) -> (Home, HomeKeyring) {
+        let home = Home::create(directory.path().join("home"), &Default::default()).unwrap();
+        home.write_member_keys(&MemberKeys::derive([1; 32])).unwrap();
+        (home.clone(), HomeKeyring::open(&home, Default::default()).unwrap())
+    }
+
+    #[test]
+    fn a_candidate_keeps_its_certificate_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let (home, keyring) = create_keyring(&directory);
+        let key = keyring.derive_certificate_key();
+        for is_candidate in [true, false] {
+            keyring.set_candidate(is_candidate);
+            assert_eq!(keyring.delete_certificate_key().unwrap(), !is_candidate);
+            let stored_key = home.read_member_keys().unwrap().secrets.derive_certificate_key();
+            assert_eq!(stored_key == key, is_candidate);
+        }
+    }
+
+    #[test]
+    fn a_rotation_stores_the_announced_keys_although_their_file_was_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (home, keyring) = create_keyring(&directory);
+        let announced = MemberKeys::derive([2; 32]);
+        let key = announced.secrets.derive_identity_key();
+        home.write_next_keys(&announced).unwrap();
+        assert!(keyring.find_secrets(&key).is_some());
+        home.replace_next_keys(Some(&MemberKeys::derive([3; 32]))).unwrap();
+        assert!(keyring.complete_rotation(&key).unwrap());
+        assert_eq!(home.read_member_keys().unwrap().secrets.derive_identity_key(), key);
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rampart_core::link::TokenBucket;
 use rampart_types::{MAX_SERVER_COUNT, MemberId, ServerIndex};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -40,8 +40,8 @@ struct Connector {
     dial_slots: Semaphore,
     link_budgets: Mutex<Vec<TokenBucket>>,
     resolver: Resolver,
-    /// What the configured and the announced address of each peer last resolved to.
-    listed_sources: Mutex<Vec<[Vec<Source>; 2]>>,
+    /// What each address of each peer last resolved to.
+    listed_sources: Mutex<Vec<BTreeMap<usize, Vec<Source>>>>,
 }
 
 /// The dialling end of one pair.
@@ -49,9 +49,9 @@ struct Dialler {
     connector: Arc<Connector>,
     peer: ServerIndex,
     attempt_count: AtomicUsize,
-    /// For the configured and the announced address: the socket addresses at which attempts have
+    /// For each address of the peer: the socket addresses at which attempts have
     /// started without yielding a link, the oldest first.
-    tried_addresses: Mutex<[Vec<SocketAddr>; 2]>,
+    tried_addresses: Mutex<BTreeMap<usize, Vec<SocketAddr>>>,
 }
 
 /// Spawns one task that accepts, and one that dials each peer.
@@ -123,8 +123,12 @@ impl Connector {
                     tracing::debug!(%error, "refused an incoming peer connection");
                 }
             });
-            let is_listed =
-                self.listed_sources.lock().iter().flatten().any(|list| list.contains(&source));
+            let is_listed = self
+                .listed_sources
+                .lock()
+                .iter()
+                .flat_map(BTreeMap::values)
+                .any(|list| list.contains(&source));
             if unauthenticated.add_handshake(source, is_listed, task) {
                 self.counters.failed_handshakes.inc();
             }
@@ -204,8 +208,8 @@ impl Dialler {
         }
     }
 
-    /// Returns the configured address (index 0) or the announced one (index 1). Attempts alternate,
-    /// because either can be outdated, and the configured one can be a private route.
+    /// Returns the configured address, the announced one or a hint, with its index. Attempts take them
+    /// in turn, because any can be outdated, and the configured one can be a private route.
     fn select_address(&self, attempt_number: usize) -> Option<(usize, PeerAddress)> {
         let Connector { peers, addresses, own_id, .. } = &*self.connector;
         let directory = peers.get_directory();
@@ -213,14 +217,12 @@ impl Dialler {
             .filter(|it| !it.identity_keys.is_empty() && it.id != *own_id)?;
         let configured =
             addresses.get(self.peer.as_usize()).filter(|it| it.0 == entry.id).map(|it| &it.1);
-        match peers.get_announced_address(self.peer) {
-            Some(address)
-                if configured.is_none_or(|it| attempt_number % 2 == 1 && *it != address) =>
-            {
-                Some((1, address))
-            }
-            _ => Some((0, configured?.clone())),
-        }
+        let others =
+            entry.iter_addresses().filter_map(|it| PeerAddress::parse_destination(it).ok());
+        let others = others.filter(|it| Some(it) != configured);
+        let mut addresses: Vec<_> = configured.cloned().into_iter().chain(others).collect();
+        let index = attempt_number.checked_rem(addresses.len())?;
+        Some((index, addresses.swap_remove(index)))
     }
 
     /// Returns whether the peer still needs a link.
@@ -252,9 +254,12 @@ impl DialTarget for Dialler {
             .ok_or_else(|| io::Error::other("the peer has no address"))?;
         let addresses = self.connector.resolver.resolve_address(&address).await?;
         let sources = addresses.iter().map(|address| address.ip().into());
-        self.connector.listed_sources.lock()[self.peer.as_usize()][address_index] =
-            sources.take(MAX_LISTED_SOURCE_COUNT).collect();
-        Ok(order_addresses(addresses, &mut self.tried_addresses.lock()[address_index]))
+        self.connector.listed_sources.lock()[self.peer.as_usize()]
+            .insert(address_index, sources.take(MAX_LISTED_SOURCE_COUNT).collect());
+        Ok(order_addresses(
+            addresses,
+            self.tried_addresses.lock().entry(address_index).or_default(),
+        ))
     }
 
     async fn attempt_link(
@@ -265,7 +270,7 @@ impl DialTarget for Dialler {
         let socket = TcpStream::connect(&addresses[..]).await?;
         is_connected.store(true, Relaxed);
         let link = self.connector.establish_link(socket, Some(self.peer)).await?;
-        for tried_addresses in &mut *self.tried_addresses.lock() {
+        for tried_addresses in self.tried_addresses.lock().values_mut() {
             tried_addresses.retain(|it| Some(it) != addresses.first());
         }
         Ok(link)

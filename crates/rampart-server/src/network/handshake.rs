@@ -1,5 +1,7 @@
 //! Turns a TCP connection into an authenticated one: TLS, and then one hello in each direction.
+//! An end that does not know the other's key starts a chain exchange in place of its hello.
 
+use super::chain_exchange::ChainExchange;
 use super::tcp::configure_socket;
 use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::{BuildId, PEER_PROTOCOL_VERSION};
@@ -17,6 +19,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 const HELLO_BYTES: usize = 84;
+/// Takes the place of the highest protocol version, and no hello follows it.
+pub(super) const UNKNOWN_KEY_MARKER: u32 = 0;
 
 /// Follows the sender's highest protocol version. No later version may change it (M12).
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -117,6 +121,7 @@ pub(super) struct Identity {
     read_rates: ReadRates,
     keepalive_interval: Duration,
     peers: Arc<PeerTable>,
+    pub chain_exchange: ChainExchange,
     /// Outlasts the pauses between the dials of two processes that take a link from each other.
     duplicate_report_duration: Duration,
 }
@@ -132,6 +137,7 @@ impl Identity {
             read_rates: setup.settings.read_rates,
             keepalive_interval: setup.settings.get_keepalive_delay(),
             peers: setup.peers.clone(),
+            chain_exchange: ChainExchange::new(setup),
             duplicate_report_duration: setup.settings.max_dial_backoff * 5,
         };
         identity.set_seeds(&setup.identity_seeds)?;
@@ -141,7 +147,7 @@ impl Identity {
     /// Replaces the identity keys of later handshakes. There must be at least one.
     pub fn set_seeds(&self, identity_seeds: &[[u8; 32]]) -> Result<(), rustls::Error> {
         let configs = identity_seeds.iter().map(|seed| {
-            let (client, server) = tls::build_tls_configs(&self.peers, seed)?;
+            let (client, server) = tls::build_tls_configs(seed)?;
             Ok((Arc::new(client).into(), Arc::new(server).into()))
         });
         *self.endpoints.lock() = configs.collect::<Result<_, rustls::Error>>()?;
@@ -170,12 +176,18 @@ impl Identity {
         let identity_key = (stream.get_ref().1.peer_certificates())
             .and_then(|raw_keys| tls::decode_identity_key(raw_keys.first()?))
             .ok_or(HandshakeError::UnknownKey)?;
-        let (peer, peer_id) =
-            self.peers.find_peer(&identity_key).ok_or(HandshakeError::UnknownKey)?;
+        let Some((peer, peer_id)) = self.peers.find_peer(&identity_key) else {
+            return Err(self.refuse_unknown_key(&mut stream, &identity_key).await);
+        };
         if peer_id == self.own_id || dialled_peer.is_some_and(|expected| expected != peer) {
             return Err(HandshakeError::UnexpectedPeer(peer));
         }
-        let (own_hello, protocol_version, hello) = self.exchange_hellos(&mut stream, peer).await?;
+        let Some((own_hello, protocol_version, hello)) =
+            self.exchange_hellos(&mut stream, peer).await?
+        else {
+            self.chain_exchange.exchange_transitions(&mut stream, &identity_key).await?;
+            return Err(io::Error::other("the peer does not know this server's key").into());
+        };
         let (socket, tls) = match stream {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
@@ -201,12 +213,43 @@ impl Identity {
         })
     }
 
-    /// Returns this server's hello, and the highest protocol version and the hello of `peer`.
+    /// Exchanges the chain with the holder of `key`, so that a later connection can become a link.
+    async fn refuse_unknown_key(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        key: &IdentityKey,
+    ) -> HandshakeError {
+        if stream.get_ref().1.alpn_protocol() != Some(tls::CHAIN_EXCHANGE_PROTOCOL) {
+            return HandshakeError::UnknownKey;
+        }
+        let number = match self.chain_exchange.get_configuration_number() {
+            Ok(number) => number,
+            Err(error) => return error.into(),
+        };
+        let exchange = async {
+            stream.write_u32_le(UNKNOWN_KEY_MARKER).await?;
+            stream.flush().await?;
+            if stream.read_u32_le().await? != UNKNOWN_KEY_MARKER {
+                stream.read_exact(&mut [0; HELLO_BYTES]).await?;
+            }
+            self.chain_exchange.exchange_transitions(stream, key).await
+        };
+        if let Err(error) = exchange.await {
+            tracing::debug!(%key, %error, "a chain exchange has ended early");
+        }
+        match self.chain_exchange.get_configuration_number().is_ok_and(|it| it > number) {
+            true => io::Error::other("the peer's key was unknown, and the chain has grown").into(),
+            false => HandshakeError::UnknownKey,
+        }
+    }
+
+    /// Returns this server's hello, and the highest protocol version and the hello of `peer`. It is
+    /// `None` if the peer starts a chain exchange.
     async fn exchange_hellos(
         &self,
         stream: &mut TlsStream<TcpStream>,
         peer: ServerIndex,
-    ) -> Result<(Hello, u32, Hello), HandshakeError> {
+    ) -> Result<Option<(Hello, u32, Hello)>, HandshakeError> {
         let own_hello = Hello {
             lowest_version: MIN_PROTOCOL_VERSION,
             federation_id: self.federation.id,
@@ -220,6 +263,9 @@ impl Identity {
         stream.write_all(&encode(&(PEER_PROTOCOL_VERSION, &own_hello))).await?;
         stream.flush().await?;
         let version = stream.read_u32_le().await?;
+        if version == UNKNOWN_KEY_MARKER {
+            return Ok(None);
+        }
         if version < MIN_PROTOCOL_VERSION {
             return Err(HandshakeError::Version { peer, version });
         }
@@ -240,6 +286,6 @@ impl Identity {
         if hello.replaced_incarnation == self.incarnation {
             self.peers.record_duplicate_report(peer, self.duplicate_report_duration);
         }
-        Ok((own_hello, version, hello))
+        Ok(Some((own_hello, version, hello)))
     }
 }

@@ -4,6 +4,7 @@
 //! one to [`event_loop`], whose thread moves all messages. That thread owns the sockets outright
 //! so that it can choose the order of writes and read many sockets in one wake-up.
 
+mod chain_exchange;
 mod connector;
 mod counters;
 mod dial;
@@ -35,7 +36,7 @@ use frame::{SharedMessage, encode_message};
 use handshake::{Connection, Identity};
 use rampart_core::link::{CpuState, OutgoingMessage, PeerDirectory};
 use rampart_core::protocol::{Envelope, ReplyBytes};
-use rampart_types::{Federation, MemberId, ServerIndex, ServerSet};
+use rampart_types::{ConfigurationChain, Federation, MemberId, ServerIndex, ServerSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
@@ -151,6 +152,11 @@ impl Network {
     /// Links to the peers of `directory`, and closes each link whose key it lacks.
     pub fn set_peers(&self, directory: Arc<PeerDirectory>, settings: LinkSettings) {
         self.push_commands(vec![Command::SetPeers(directory, Box::new(settings))]);
+    }
+
+    /// Replaces the chain that later handshakes extend and serve.
+    pub fn set_chain(&self, chain: Arc<ConfigurationChain>) {
+        self.identity.chain_exchange.set_chain(chain);
     }
 
     /// Replaces the identity keys of later handshakes. There must be at least one.

@@ -1,6 +1,6 @@
 //! The state of each link that other threads read.
 
-use crate::{BuildId, PeerAddress, read_clock};
+use crate::{BuildId, read_clock};
 use rampart_core::Timestamp;
 use rampart_core::link::PeerDirectory;
 use rampart_types::{Committee, IdentityKey, MAX_SERVER_COUNT, MemberId, ServerIndex, ServerSet};
@@ -65,12 +65,6 @@ pub(crate) struct PeerTable {
     responsive_count: AtomicUsize,
 }
 
-impl std::fmt::Debug for PeerTable {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("PeerTable")
-    }
-}
-
 impl PeerTable {
     pub fn new(directory: Arc<PeerDirectory>) -> Self {
         let peers = (0..MAX_SERVER_COUNT).map(|_| PeerState::default()).collect();
@@ -88,7 +82,7 @@ impl PeerTable {
         self.directory.borrow().clone()
     }
 
-    pub(super) fn watch_directory(&self) -> watch::Receiver<Arc<PeerDirectory>> {
+    pub fn watch_directory(&self) -> watch::Receiver<Arc<PeerDirectory>> {
         self.directory.subscribe()
     }
 
@@ -108,10 +102,6 @@ impl PeerTable {
     pub(super) fn find_peer(&self, key: &IdentityKey) -> Option<(ServerIndex, MemberId)> {
         let directory = self.directory.borrow();
         directory.find_by_key(key).map(|peer| (peer, directory.get_entries()[peer.as_usize()].id))
-    }
-
-    pub(super) fn get_announced_address(&self, peer: ServerIndex) -> Option<PeerAddress> {
-        self.directory.borrow().get_entries()[peer.as_usize()].address.as_ref()?.parse().ok()
     }
 
     /// Returns the committee of the newest known configuration.

@@ -7,7 +7,7 @@ use crate::read_clock;
 use rampart_core::consensus::{ConsensusConfig, ConsensusInput};
 use rampart_core::protocol::{ConsensusMessage, Message, Payload, TrafficClass};
 use rampart_core::{LinkEvent, Timestamp};
-use rampart_types::crypto::{ServerSecrets, deal_federation};
+use rampart_types::crypto::{FederationVerifier, ServerSecrets, deal_federation};
 use rampart_types::{Parameters, encode};
 use rand::SeedableRng;
 use std::io::{ErrorKind, Read, Write};
@@ -94,6 +94,7 @@ impl Fixture {
     async fn dial(&self, setup: &NetworkSetup) -> Result<RawPeer, HandshakeError> {
         let socket = TcpStream::connect(self.get_address(0)).await.unwrap();
         let identity = Identity::new(setup).unwrap();
+        identity.chain_exchange.set_chain(create_chain(&self.federation).into());
         identity.authenticate(socket, Some(ServerIndex(0))).await.map(RawPeer)
     }
 }
@@ -206,6 +207,11 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
         assert!(read_clock() < deadline, "the condition is false after {TEST_TIMEOUT:?}");
         sleep(Duration::from_millis(5)).await;
     }
+}
+
+fn create_chain(federation: &Arc<Federation>) -> ConfigurationChain {
+    let verifier = FederationVerifier::new(federation.clone()).unwrap();
+    ConfigurationChain::new(federation.configuration.clone(), Arc::new(verifier))
 }
 
 fn build_marker(nonce: u64) -> Message {
@@ -507,7 +513,7 @@ async fn a_peer_with_another_protocol_is_reported_until_it_is_upgraded() {
     use tokio::io::AsyncWriteExt;
     let fixture = Fixture::new(2);
     let seed = fixture.secrets[1].get_identity_seed();
-    let (_, config) = tls::build_tls_configs(&fixture.build_setup(1).peers, seed).unwrap();
+    let (_, config) = tls::build_tls_configs(seed).unwrap();
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
     let listener = fixture.listeners[1].try_clone().unwrap();
     listener.set_nonblocking(true).unwrap();

@@ -1,6 +1,5 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that are pinned to the directory of peers.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250). The handshake module identifies the key's holder.
 
-use super::PeerTable;
 use rampart_types::IdentityKey;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -21,10 +20,12 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Returns configurations that present the key of `identity_seed` and accept any peer's key.
-/// The caller checks which peer it has reached.
+/// The ALPN name of the ends that exchange the chain if a key is unknown (M14).
+pub(super) const CHAIN_EXCHANGE_PROTOCOL: &[u8] = b"rampart/chain/1";
+
+/// Returns configurations that present the key of `identity_seed` and accept any Ed25519 key
+/// whose secret the peer holds. The caller checks whether that is a peer's.
 pub(super) fn build_tls_configs(
-    peers: &Arc<PeerTable>,
     identity_seed: &[u8; 32],
 ) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(CryptoProvider {
@@ -36,7 +37,7 @@ pub(super) fn build_tls_configs(
     let signing_key = aws_lc_rs::sign::any_eddsa_type(&private_key)?;
     let public_key = signing_key.public_key().expect("Ed25519 keys have a public key").to_vec();
     let own_key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-    let verifier = Arc::new(MemberVerifier { peers: peers.clone(), provider: provider.clone() });
+    let verifier = Arc::new(MemberVerifier { provider: provider.clone() });
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
@@ -47,6 +48,7 @@ pub(super) fn build_tls_configs(
         )));
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
+    client.alpn_protocols = vec![CHAIN_EXCHANGE_PROTOCOL.into()];
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
@@ -54,6 +56,7 @@ pub(super) fn build_tls_configs(
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key)));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
+    server.alpn_protocols = client.alpn_protocols.clone();
     Ok((client, server))
 }
 
@@ -64,14 +67,12 @@ pub(super) fn decode_identity_key(raw_key: &[u8]) -> Option<IdentityKey> {
 
 #[derive(Debug)]
 struct MemberVerifier {
-    peers: Arc<PeerTable>,
     provider: Arc<CryptoProvider>,
 }
 
 impl MemberVerifier {
     fn check_key(&self, raw_key: &[u8]) -> Result<(), Error> {
-        let peer = decode_identity_key(raw_key).and_then(|key| self.peers.find_peer(&key));
-        peer.map(|_| ()).ok_or(CertificateError::UnknownIssuer.into())
+        decode_identity_key(raw_key).map(|_| ()).ok_or(CertificateError::BadEncoding.into())
     }
 }
 

@@ -1,5 +1,6 @@
-//! Keeps a home's chain and keys in step with the log (M9, M10).
+//! Keeps a home's chain, keys and addresses in step with the log (M9, M10, M15).
 
+use crate::home::collect_addresses;
 use crate::{Home, HomeKeyring, PeerMismatch, ServerHandle, drivers::Drivers};
 use anyhow::Result;
 use rampart_core::{ledger::Keyring, resume::select_followed_epoch};
@@ -45,6 +46,29 @@ pub(super) async fn maintain_home(handle: ServerHandle, home: Home, drivers: Arc
     }
 }
 
+/// Stores each change of the peers' addresses.
+pub(super) async fn store_addresses(handle: &ServerHandle, home: &Home) {
+    let (mut directories, mut stored) = (handle.0.peers.watch_directory(), Default::default());
+    loop {
+        let addresses = collect_addresses(&directories.borrow_and_update());
+        if addresses == stored {
+            directories.changed().await.expect("the handle holds the table of peers");
+            continue;
+        }
+        let home = home.clone();
+        let write = move || home.write_addresses(&addresses).map(|()| addresses);
+        match tokio::task::spawn_blocking(write).await.map_err(anyhow::Error::from).flatten() {
+            Ok(addresses) => stored = addresses,
+            Err(error) => {
+                tracing::warn!("cannot store the peers' addresses: {error:#}");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+        // A faulty peer can announce another address in every commit.
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Returns a later epoch that `f + 1` members are in, while this server is no member. It has signed
 /// nothing that a resume could void, so it needs no step of its operator (M13).
 pub(super) async fn wait_for_later_epoch(handle: &ServerHandle) -> Epoch {
@@ -86,15 +110,11 @@ fn delete_retired_keys(handle: &ServerHandle, keyring: &HomeKeyring) -> Result<b
         return Ok(is_complete);
     }
     let key = keyring.derive_certificate_key();
-    let founders = handle.get_federation().configuration.members.iter();
-    let mut past_members = founders.chain(
-        chain
-            .list_transitions_after(ConfigurationNumber(0))
-            .iter()
-            .flat_map(|it| &it.change.members),
-    );
-    if handle.get_role().has_left() && past_members.any(|it| it.certificate_key == key) {
-        keyring.delete_certificate_key()?;
+    let mut past_members = chain.iter_members(&handle.get_federation().configuration);
+    if handle.get_role().has_left()
+        && past_members.any(|it| it.certificate_key == key)
+        && keyring.delete_certificate_key()?
+    {
         tracing::info!("this server is no member any more, and has deleted its certificate key");
     }
     Ok(false)

@@ -76,6 +76,8 @@ define_cause_codes! {
     ThreadStalled = "thread_stalled", Error;
     /// This server's key has signed two vertices of one round, and its peers exclude it.
     Excluded = "excluded", Error;
+    /// The home lacks the keys that the newest known configuration names for this member.
+    KeysMissing = "keys_missing", Error;
     /// A second process with this server's keys takes its links.
     DuplicateProcess = "duplicate_process", Error;
     /// The log has not reached a certificate that a client has presented.

@@ -4,7 +4,7 @@ mod retirement;
 
 pub use retirement::ChainRollback;
 
-use super::{Configuration, ConfigurationChange, ConfigurationError};
+use super::{Configuration, ConfigurationChange, ConfigurationError, Member};
 use crate::crypto::{QuorumError, QuorumVerifier};
 use crate::{
     BlsPublicKey, Checkpoint, CommitCertificate, ConfigurationNumber, ControlDigests,
@@ -31,6 +31,29 @@ impl Transition {
     fn matches_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
         let select_fields = |it: &Checkpoint| (it.log_size, it.log_root, it.resume_digest);
         select_fields(&self.certificate.checkpoint) == select_fields(checkpoint)
+    }
+}
+
+/// A [`Transition`] with a digest in place of its change. It is small, and verifies by itself.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TransitionHeader {
+    /// The digest of the configuration that results from the change.
+    pub next_digest: Digest,
+    pub digests: ControlDigests,
+    pub certificate: CommitCertificate,
+}
+
+impl TransitionHeader {
+    /// Returns the transition, if this header names the result of `change` at the end of `chain`.
+    pub fn attach_change(
+        self,
+        chain: &ConfigurationChain,
+        change: ConfigurationChange,
+    ) -> Result<Transition, ChainError> {
+        if change.compute_digest(&chain.latest.digest) != self.next_digest {
+            return Err(ChainError::ResumeDigest(change.number));
+        }
+        Ok(Transition { change, digests: self.digests, certificate: self.certificate })
     }
 }
 
@@ -145,17 +168,9 @@ impl ConfigurationChain {
         let Some(index) = previous_index.filter(|index| *index <= self.transitions.len()) else {
             return Err(ChainError::Gap { latest: self.latest.number, actual: number });
         };
-        let previous_size = self.transitions[..index].last().map(get_final_position);
-        if checkpoint.log_size <= previous_size.unwrap_or_default() {
-            return Err(ChainError::Position(number));
-        }
         let signers = &self.signer_sets[index];
         let next_digest = change.compute_digest(&signers.configuration_digest);
-        if checkpoint.resume_digest != digests.compute_transition_digest(&next_digest) {
-            return Err(ChainError::ResumeDigest(number));
-        }
-        self.verify_signers(signers, certificate)
-            .map_err(|error| ChainError::Certificate(number, error))?;
+        self.verify_final_commit(index, (&next_digest, digests), certificate)?;
         if let Some(known) = self.transitions.get(index) {
             let is_known = known.matches_checkpoint(checkpoint);
             return is_known.then_some(()).ok_or(ChainError::Conflict(number));
@@ -165,6 +180,49 @@ impl ConfigurationChain {
         self.signer_sets.push(SignerSet::new(&self.latest, &signers.certificate_keys));
         self.transitions.push(transition);
         Ok(())
+    }
+
+    /// Checks that `certificate` ends configuration `index`, before the one with `next_digest`.
+    fn verify_final_commit(
+        &self,
+        index: usize,
+        (next_digest, digests): (&Digest, &ControlDigests),
+        certificate: &CommitCertificate,
+    ) -> Result<(), ChainError> {
+        let (number, checkpoint) = (ConfigurationNumber(index as u32 + 1), &certificate.checkpoint);
+        let previous_size = self.transitions[..index].last().map(get_final_position);
+        if checkpoint.log_size <= previous_size.unwrap_or_default() {
+            return Err(ChainError::Position(number));
+        }
+        if checkpoint.resume_digest != digests.compute_transition_digest(next_digest) {
+            return Err(ChainError::ResumeDigest(number));
+        }
+        self.verify_signers(&self.signer_sets[index], certificate)
+            .map_err(|error| ChainError::Certificate(number, error))
+    }
+
+    /// Checks that the newest known members have certified `header` as their final commit.
+    pub fn verify_next_header(&self, header: &TransitionHeader) -> Result<(), ChainError> {
+        let TransitionHeader { next_digest, digests, certificate } = header;
+        self.verify_final_commit(self.transitions.len(), (next_digest, digests), certificate)
+    }
+
+    /// Returns the header of `transition`, which must be in the chain.
+    pub fn build_header(&self, transition: &Transition) -> TransitionHeader {
+        TransitionHeader {
+            next_digest: self.signer_sets[transition.change.number.0 as usize].configuration_digest,
+            digests: transition.digests,
+            certificate: transition.certificate.clone(),
+        }
+    }
+
+    /// Iterates over the members of `genesis_configuration` and of each change, retired keys included.
+    pub fn iter_members<'a>(
+        &'a self,
+        genesis_configuration: &'a Configuration,
+    ) -> impl Iterator<Item = &'a Member> {
+        let later_members = self.transitions.iter().flat_map(|it| &it.change.members);
+        genesis_configuration.members.iter().chain(later_members)
     }
 
     /// Returns whether any configuration of the chain has `committee_digest`.

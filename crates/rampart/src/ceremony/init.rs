@@ -28,7 +28,8 @@ pub struct InitArguments {
         long,
         value_name = "HOST:PORT",
         required_unless_present = "upstreams",
-        requires = "name"
+        requires = "name",
+        value_parser = PeerAddress::parse_destination
     )]
     address: Option<PeerAddress>,
     /// Where to accept other servers [default: every interface, on the port of --address]

@@ -1,15 +1,33 @@
 //! How an operator's command reads the control state and submits a record.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use rampart_client::{FederationClient, ServerClient, SubmitOutcome};
-use rampart_server::Home;
+use rampart_server::{Home, MemberKeys};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
-    Configuration, EventId, EventKind, MAX_BODY_BYTES, Member, Record, ServerIndex, encode,
+    BlsPublicKey, Configuration, EventId, EventKind, MAX_BODY_BYTES, Member, Record, ServerIndex,
+    encode,
 };
 use std::net::Ipv4Addr;
-use std::{path::PathBuf, sync::Arc};
+use std::{fmt, path::PathBuf, sync::Arc};
+
+const SERVER_ADVICE: &str =
+    "while the server is down, excluded or cut off, name another member's API with --server URL";
+
+/// The error of a record that has no receipt, and may still get one.
+#[derive(Debug)]
+pub(super) struct UnknownOutcome(String);
+
+impl fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the record may still be saved, so check `list` before a retry: {}; {SERVER_ADVICE}",
+            self.0
+        )
+    }
+}
 
 /// Selects the member that signs, and the server that answers.
 #[derive(Args)]
@@ -72,7 +90,10 @@ impl ControlSession {
         let url = select_url(server_url, &home)?;
         let server = ServerClient::new(&url)?;
         let client = FederationClient::new(Arc::new(home.read_federation()?), [url])?;
-        client.fetch_current_position().await?;
+        client
+            .fetch_current_position()
+            .await
+            .map_err(|error| anyhow!("{:#}; {SERVER_ADVICE}", anyhow::Error::from(error)))?;
         let configuration = client.fetch_configuration().await?;
         let keys = home.read_member_keys()?;
         let own_index = configuration.find_member(&keys.member_id).with_context(|| {
@@ -93,6 +114,18 @@ impl ControlSession {
 
     pub fn get_own_member(&self) -> &Member {
         &self.configuration.members[self.own_index.as_usize()]
+    }
+
+    /// Returns whether any configuration has had the certificate `key`.
+    pub fn is_used_key(&self, key: &BlsPublicKey) -> bool {
+        let (chain, federation) =
+            (self.client.get_verifier().get_chain(), self.client.get_federation());
+        chain.iter_members(&federation.configuration).any(|it| it.certificate_key == *key)
+    }
+
+    /// Makes the identity key of `keys` sign the next records.
+    pub fn select_keys(&mut self, keys: &MemberKeys) {
+        self.signer = keys.secrets.to_account_signer();
     }
 
     /// Makes `signer` sign the next records, in place of the identity key. It must be the operator key.
@@ -124,9 +157,11 @@ impl ControlSession {
         match self.client.submit(&event).await {
             SubmitOutcome::Saved(_) => Ok(event.get_id()),
             SubmitOutcome::Expired => bail!("the record has expired unsaved; repeat the command"),
-            SubmitOutcome::Refused(refusal) => bail!("the record was refused: {refusal}"),
+            SubmitOutcome::Refused(refusal) => {
+                bail!("the record was refused: {refusal}; {SERVER_ADVICE}")
+            }
             SubmitOutcome::Unknown(refusal) => {
-                bail!("the record may still be saved, so check `list` before a retry: {refusal}")
+                bail!(UnknownOutcome(refusal.to_string()))
             }
         }
     }

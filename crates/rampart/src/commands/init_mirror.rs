@@ -39,9 +39,14 @@ pub fn create_later_home(
     config.validate_upstreams()?;
     let federation = Arc::new(read_federation(&genesis_path)?);
     let verifier = ReceiptVerifier::new(federation.clone())?;
+    let mut stated_number = ConfigurationNumber(0);
     for path in &chain_paths {
-        let extend_chain = |text: &str| super::verify::extend_chain(&verifier, text);
-        parse_saved_output(path, "chain of configurations", extend_chain)?;
+        let extend_chain = |text: &str| {
+            super::verify::extend_chain(&verifier, text)?;
+            anyhow::Ok(serde_json::from_str::<ConfigurationsReply>(text)?.configuration_number)
+        };
+        stated_number =
+            stated_number.max(parse_saved_output(path, "chain of configurations", extend_chain)?);
     }
     ensure!(
         accounts_path.is_none() || federation.genesis.accounts.is_some(),
@@ -64,6 +69,11 @@ pub fn create_later_home(
     }
     let chain = verifier.get_chain();
     let configuration_number = chain.get_latest_configuration().number;
+    if configuration_number < stated_number {
+        crate::output::print_diagnostic(format_args!(
+            "warning: --configurations has {configuration_number} of {stated_number} changes, and the server will fetch the others; to verify all now, also give the page /v1/configurations?after={configuration_number}"
+        ));
+    }
     if configuration_number > ConfigurationNumber(0) {
         let configurations = chain.list_transitions_after(ConfigurationNumber(0)).to_vec();
         home.write_chain(&ConfigurationsReply { configuration_number, configurations })?;

@@ -1,13 +1,13 @@
 //! `rampart member`: the list of members, and what a member decides without a vote.
 
-use super::control_session::{ControlSession, HomeArguments, ListArguments};
+use super::control_session::{ControlSession, HomeArguments, ListArguments, UnknownOutcome};
 use super::{keygen::read_key_file, proposal::describe_progress};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use rampart_client::escape_text;
 use rampart_server::{MemberKeys, PeerAddress};
-use rampart_types::api::{MemberStatus, StageName};
+use rampart_types::api::{MemberStatus, RequestStatus, StageName};
 use rampart_types::crypto::{ceremony::Descriptor, is_strong_key};
 use rampart_types::{AccountKey, Announcement, MAX_PROTOCOL_VERSION, Record, RequestAction};
 use std::{fmt::Write, path::PathBuf};
@@ -22,7 +22,7 @@ pub enum MemberCommand {
         #[command(flatten)]
         home: HomeArguments,
         /// An IP address or DNS name, with the peer port
-        #[arg(value_name = "HOST:PORT")]
+        #[arg(value_name = "HOST:PORT", value_parser = PeerAddress::parse_destination)]
         address: PeerAddress,
     },
     /// Replace this server's identity key and certificate key while it runs
@@ -55,8 +55,7 @@ pub async fn run_member_command(command: MemberCommand, output: Output) -> Resul
         MemberCommand::List(arguments) => list_members(arguments, output).await,
         MemberCommand::SetAddress { home, address } => set_address(home, address, output).await,
         MemberCommand::RotateKeys(arguments) => {
-            let session = open_request_session(arguments).await?;
-            send_request(&session, prepare_rotation(&session).await?, output).await
+            rotate_keys(&open_request_session(arguments).await?, output).await
         }
         MemberCommand::Leave(arguments) => {
             let session = open_request_session(arguments).await?;
@@ -89,29 +88,53 @@ async fn open_request_session(arguments: RequestArguments) -> Result<ControlSess
     Ok(session)
 }
 
-/// Stores new keys in the home, unless an earlier command has, and returns their request.
-async fn prepare_rotation(session: &ControlSession) -> Result<RequestAction> {
+async fn fetch_own_request(session: &ControlSession) -> Result<Option<RequestStatus>> {
+    let requests = session.server.get_proposals().await?.body.requests;
+    Ok(requests.into_iter().find(|it| it.progress.member_id == session.get_own_member().id))
+}
+
+/// Returns whether `request` is a rotation to `keys` that is not void.
+fn names_keys(request: Option<&RequestStatus>, keys: &MemberKeys) -> bool {
+    let request = request.filter(|it| it.progress.stage != StageName::Void);
+    let descriptor = request.and_then(|it| it.action.get_descriptor());
+    descriptor.is_some_and(|it| it.content.identity_key == keys.secrets.derive_identity_key())
+}
+
+/// Requests new keys, unless an earlier command has. Stored keys that no request names are never
+/// used, because whoever has copied the home since then has them too.
+async fn rotate_keys(session: &ControlSession, output: Output) -> Result<()> {
     let (home, member) = (&session.home, session.get_own_member());
     crate::resume::check_owner(home, rustix::process::geteuid().as_raw())?;
-    let keys = match home.read_next_keys()? {
-        Some(keys) => keys,
-        None => {
-            let keys = MemberKeys::generate(Some(member.id))?;
-            home.write_next_keys(&keys)?;
-            keys
-        }
-    };
+    let (stored_keys, request) = (home.read_next_keys()?, fetch_own_request(session).await?);
     ensure!(
-        keys.secrets.derive_identity_key() != member.identity_key,
+        stored_keys
+            .as_ref()
+            .is_none_or(|it| it.secrets.derive_identity_key() != member.identity_key),
         "the last rotation is active, and the server has not deleted its old keys yet; let it run"
     );
+    if let Some(request) =
+        request.filter(|it| stored_keys.iter().any(|keys| names_keys(Some(it), keys)))
+    {
+        return output.print_result(&request, describe_progress("Request", &request.progress, []));
+    }
     let members = session.server.get_members().await?.body.members;
     let address =
         members.into_iter().find(|it| it.member.id == member.id).and_then(|it| it.address);
+    let keys = MemberKeys::generate(Some(member.id))?;
     // Without an announced address, the peers keep dialling the one in their `peers`.
     let descriptor =
         Descriptor::sign(member.name.clone(), address.unwrap_or_default(), &keys.secrets)?;
-    Ok(RequestAction::RotateKeys(Box::new(descriptor)))
+    home.replace_next_keys(Some(&keys))?;
+    let result =
+        send_request(session, RequestAction::RotateKeys(Box::new(descriptor)), output).await;
+    // The request of an earlier command can have been ordered meanwhile.
+    if result.as_ref().is_err_and(|error| !error.is::<UnknownOutcome>())
+        && let Ok(request) = fetch_own_request(session).await
+        && !names_keys(request.as_ref(), &keys)
+    {
+        home.replace_next_keys(stored_keys.filter(|it| names_keys(request.as_ref(), it)).as_ref())?;
+    }
+    result
 }
 
 async fn send_request(
@@ -120,16 +143,13 @@ async fn send_request(
     output: Output,
 ) -> Result<()> {
     let member_id = session.get_own_member().id;
-    let fetch_request = async || {
-        let requests = session.server.get_proposals().await?.body.requests;
-        anyhow::Ok(requests.into_iter().find(|it| it.progress.member_id == member_id))
-    };
     let is_open = |stage| matches!(stage, StageName::Queued | StageName::Pending);
-    let mut request =
-        fetch_request().await?.filter(|it| it.action == action && is_open(it.progress.stage));
+    let mut request = fetch_own_request(session)
+        .await?
+        .filter(|it| it.action == action && is_open(it.progress.stage));
     if request.is_none() {
         let id = session.submit_record(&Record::Request { member_id, action }).await?;
-        request = fetch_request().await?.filter(|it| it.progress.id == id);
+        request = fetch_own_request(session).await?.filter(|it| it.progress.id == id);
     }
     let request = request.context("the request has no effect: a member has one request a day, and none while its last one is pending")?;
     ensure!(
@@ -174,7 +194,7 @@ async fn list_members(arguments: ListArguments, output: Output) -> Result<()> {
 }
 
 async fn set_address(arguments: HomeArguments, address: PeerAddress, output: Output) -> Result<()> {
-    let session = ControlSession::open(arguments).await?;
+    let mut session = ControlSession::open(arguments).await?;
     if let Some(configured) = session.home.read_config()?.public_address.filter(|it| *it != address)
     {
         bail!(
@@ -190,7 +210,13 @@ async fn set_address(arguments: HomeArguments, address: PeerAddress, output: Out
     let highest_version = known.as_ref().map_or(MAX_PROTOCOL_VERSION, |it| it.highest_version);
     let announcement =
         Announcement { member_id, address: Some(address.to_string()), highest_version };
+    let (next_keys, request) = (session.home.read_next_keys()?, fetch_own_request(&session).await?);
     if known.is_none_or(|known| known.address != announcement.address) {
+        session.submit_record(&Record::Announce(announcement.clone())).await?;
+    }
+    // Each key has its own announcement, and that of the next keys applies after the switch.
+    if let Some(keys) = next_keys.filter(|it| names_keys(request.as_ref(), it)) {
+        session.select_keys(&keys);
         session.submit_record(&Record::Announce(announcement)).await?;
     }
     let result = serde_json::json!({ "member_id": member_id, "address": address });

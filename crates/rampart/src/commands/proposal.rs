@@ -101,6 +101,13 @@ async fn create_proposal(
     };
     let actions = build_actions(&session.configuration, arguments, absent_members)
         .context("the proposal is invalid")?;
+    let mut descriptors = actions.iter().filter_map(Action::get_descriptor).map(|it| &it.content);
+    if let Some(descriptor) = descriptors.find(|it| session.is_used_key(&it.certificate_key)) {
+        bail!(
+            "the descriptor of {:?} has the certificate key of a former member, whose server deletes that key; create a new home with `rampart init`",
+            descriptor.name
+        );
+    }
     let proposals = session.server.get_proposals().await?.body.proposals;
     let own_id = session.get_own_member().id;
     if let Some(previous) = proposals.iter().find(|it| it.progress.member_id == own_id) {
@@ -205,7 +212,7 @@ fn build_actions(
 
 fn read_member_descriptor(path: &Path) -> Result<Box<Signed<Descriptor>>> {
     let descriptor = read_descriptor(path)?;
-    (descriptor.content.address.parse::<PeerAddress>())
+    PeerAddress::parse_destination(&descriptor.content.address)
         .with_context(|| format!("{} is invalid", path.display()))?;
     Ok(Box::new(descriptor))
 }

@@ -4,9 +4,11 @@ use crate::support::command::{CommandResult, RunningCommand, run_rampart};
 use crate::support::{TestCluster, wait_until};
 use rampart::cluster::{FederationSpec, PortRange, find_free_ports};
 use rampart_client::{FederationClient, SubmitOutcome};
+use rampart_server::{Config, Home};
 use rampart_types::api::Receipt;
 use rampart_types::{EventKind, Position, crypto::AccountSigner};
 use serde_json::Value;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{
@@ -103,6 +105,32 @@ impl TestFederation {
             Some(process) => drop(process),
             None => self.cluster.kill(index),
         }
+    }
+
+    pub fn get_home(&self, index: usize) -> Home {
+        Home::new(self.cluster.get_directory().join(format!("server-{index}")))
+    }
+
+    /// Returns the reserved address with `index`, which must be below the number of founders.
+    pub fn get_unused_address(&self, index: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.ports.base_port + 2 * index).into()
+    }
+
+    /// Makes the next process of server `index` listen on `address`, which it does not announce.
+    pub fn move_server(&self, index: usize, address: SocketAddr) {
+        let home = self.get_home(index);
+        let config = Config { peer_listen_address: address, ..home.read_config().unwrap() };
+        home.write_config(&config).unwrap();
+    }
+
+    /// Requests a rotation for each of `members`, and waits until they have deleted their old keys.
+    pub fn rotate_keys(&self, members: &[usize]) {
+        members.iter().for_each(|it| _ = self.run_as(*it, "member rotate-keys").expect_success());
+        wait_until("the rotations are complete", || {
+            members
+                .iter()
+                .all(|it| !self.get_home(*it).get_keys_directory().join("next.json").exists())
+        });
     }
 
     /// Returns the first status of server `index` whose `field` is `expected`.

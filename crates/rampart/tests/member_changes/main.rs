@@ -1,12 +1,14 @@
 //! Servers join, leave and rotate their keys, through the commands of real operators.
 
 mod federation;
+mod keys;
 #[allow(dead_code)]
 #[path = "../api_cluster/mock_server.rs"]
 mod mock_server;
 mod policies;
 mod pruning;
 mod retired_keys;
+mod returns;
 #[path = "../support/mod.rs"]
 mod support;
 mod unknown_state;

@@ -140,6 +140,8 @@ impl Ledger {
         let is_lagging =
             effects.now > heads.download_started_at + self.request_timeout * MAX_DOWNLOAD_TIMEOUTS;
         let connected_peers = self.fork_detector.get_connected_peers();
+        let is_caught_up = !is_polling_heads && !self.catch_up.has_target();
+        membership.poll_addresses(connected_peers, is_caught_up, effects);
         if !self.fork_detector.is_fork_proven() {
             let has_assigned_history = self.history.has_verified_history(log)
                 && self.missing_proofs.has_all_proofs(log, &self.record_writer);

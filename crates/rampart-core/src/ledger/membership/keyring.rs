@@ -3,7 +3,8 @@
 use crate::Context;
 use rampart_types::crypto::{OperatorSecrets, ceremony::CoinShare};
 use rampart_types::{
-    Event, EventKind, Federation, FederationId, IdentityKey, MemberId, Nonce, Position,
+    BlsPublicKey, Event, EventKind, Federation, FederationId, IdentityKey, MemberId, Nonce,
+    Position,
 };
 use std::sync::Arc;
 
@@ -14,6 +15,17 @@ pub trait Keyring: Send + Sync + std::fmt::Debug {
 
     /// Returns the keys with `identity_key`, if this server holds them.
     fn find_secrets(&self, identity_key: &IdentityKey) -> Option<OperatorSecrets>;
+
+    /// Returns the secrets of both keys. A server that has left has deleted its certificate key.
+    fn find_signing_secrets(
+        &self,
+        (identity_key, certificate_key): (&IdentityKey, &BlsPublicKey),
+    ) -> Option<OperatorSecrets> {
+        self.find_secrets(identity_key).filter(|it| it.derive_certificate_key() == *certificate_key)
+    }
+
+    /// Tells whether a passed change names this server's keys. It deletes none meanwhile (M9).
+    fn set_candidate(&self, _is_candidate: bool) {}
 
     /// Returns this member's context in `federation`, if it holds the keys. `coin_share` is `None`
     /// for the coin of the genesis.

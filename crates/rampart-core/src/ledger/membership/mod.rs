@@ -2,6 +2,7 @@
 //!
 //! Every step follows from the certified control state, so a restart or a lost message only repeats it.
 
+mod addresses;
 mod coin;
 mod dealer;
 mod enactor;
@@ -11,6 +12,7 @@ mod keyring;
 mod peers;
 mod records;
 
+pub use addresses::KnownAddresses;
 pub(super) use job::{CoinJob, CoinResult, Participant};
 pub use keyring::Keyring;
 
@@ -23,6 +25,7 @@ use super::{DayRecordKey, LedgerConfig, LedgerOutput, LedgerStore};
 use crate::link::PeerDirectory;
 use crate::protocol::{CoinStep, LedgerReport, MemberContext, Payload};
 use crate::{Context, Timestamp};
+use addresses::AddressBook;
 use coin::Coin;
 use dealer::Dealer;
 use rampart_types::crypto::OperatorSecrets;
@@ -55,6 +58,8 @@ pub(super) struct Membership {
     keyring: Option<Arc<dyn Keyring>>,
     request_timeout: Duration,
     directory: Arc<PeerDirectory>,
+    /// `None` if the links need no addresses.
+    addresses: Option<AddressBook>,
     /// The control state and the end of the chain from which `directory` follows.
     observed: Option<(Option<ControlSummary>, Digest)>,
     /// The last configuration for which this server has tried to create its context, and the result.
@@ -83,6 +88,11 @@ impl Membership {
             keyring: config.keyring.clone(),
             request_timeout: config.request_timeout,
             directory: Arc::new(directory),
+            addresses: config.keyring.as_ref().zip(config.known_addresses.clone()).map(
+                |(keyring, known)| {
+                    AddressBook::new(keyring.get_member_id(), known, config.request_timeout)
+                },
+            ),
             observed: None,
             member: (ConfigurationNumber(0), None),
             dag_number: context.is_member().then_some(ConfigurationNumber(0)),
@@ -153,6 +163,35 @@ impl Membership {
         }
     }
 
+    pub fn handle_address_request(
+        &mut self,
+        sender: ServerIndex,
+        ids: &[MemberId],
+        effects: &mut Effects,
+    ) {
+        if let Some(book) = &mut self.addresses {
+            book.handle_request((sender, ids), &self.directory, effects);
+        }
+    }
+
+    pub fn handle_addresses(&mut self, sender: ServerIndex, addresses: Vec<(MemberId, String)>) {
+        if let Some(book) = &mut self.addresses {
+            book.handle_reply((sender, addresses), &self.directory);
+        }
+    }
+
+    /// `is_caught_up` tells whether the log's addresses are recent.
+    pub fn poll_addresses(
+        &mut self,
+        connected_peers: ServerSet,
+        is_caught_up: bool,
+        effects: &mut Effects,
+    ) {
+        if let Some(book) = &mut self.addresses {
+            book.poll(&self.directory, (connected_peers, is_caught_up), effects);
+        }
+    }
+
     pub fn handle_result(
         &mut self,
         result: CoinResult,
@@ -174,7 +213,7 @@ impl Membership {
         }
     }
 
-    /// Follows a change of the chain or the control state. Returns whether the directory has changed.
+    /// Follows a change of the chain, the control state or the hints. Returns whether the directory has changed.
     pub fn observe_state(
         &mut self,
         (store, state): (&dyn LedgerStore, Option<&ControlState>),
@@ -184,7 +223,10 @@ impl Membership {
         let latest = chain.get_latest_configuration();
         let observed = Some((state.map(|it| it.get_summary()), latest.digest));
         let previous = std::mem::replace(&mut self.observed, observed);
-        let Some(keyring) = self.keyring.clone().filter(|_| previous != observed) else {
+        let has_new_hints =
+            self.addresses.as_mut().is_some_and(|it| std::mem::take(&mut it.is_changed));
+        let Some(keyring) = self.keyring.clone().filter(|_| previous != observed || has_new_hints)
+        else {
             return false;
         };
         let newest = state
@@ -192,7 +234,11 @@ impl Membership {
             .filter(|it| it.number > latest.number)
             .unwrap_or(latest);
         let mut directory = PeerDirectory::clone(&self.directory);
-        directory.replace_peers(peers::list_peers(newest, state), newest.members.len());
+        let mut peers = peers::list_peers(newest, state);
+        if let Some(book) = &self.addresses {
+            peers.iter_mut().for_each(|peer| peer.address_hints = book.list_hints(peer));
+        }
+        directory.replace_peers(peers, newest.members.len());
         let is_changed = directory != *self.directory || previous.is_none();
         if is_changed {
             self.directory = Arc::new(directory);
@@ -214,20 +260,18 @@ impl Membership {
     ) {
         let own_id = keyring.get_member_id();
         let request = state.get_requests().get(&own_id).filter(|it| it.progress.is_passed());
-        let candidate_key = match state.get_configuration().find_member(&own_id) {
-            Some(_) => {
-                request.and_then(|it| it.action.get_descriptor()).map(|it| it.content.identity_key)
-            }
-            None => state.iter_candidates().map(|it| it.identity_key).find(|key| key.0 == own_id.0),
+        let descriptor = match state.get_configuration().find_member(&own_id) {
+            Some(_) => request.and_then(|it| it.action.get_descriptor()).map(|it| &it.content),
+            None => state.iter_candidates().find(|it| it.identity_key.0 == own_id.0),
         };
-        self.candidate_secrets = candidate_key.and_then(|key| keyring.find_secrets(&key));
+        // The announcement lets the change start, so it promises both keys.
+        keyring.set_candidate(descriptor.is_some());
+        self.candidate_secrets = descriptor
+            .and_then(|it| keyring.find_signing_secrets((&it.identity_key, &it.certificate_key)));
         let create_participant = |change_id, configuration: &Configuration| {
             let own_index = configuration.find_member(&own_id)?;
             let member = &configuration.members[own_index.as_usize()];
-            // A server that has left has deleted its certificate key.
-            let secrets = keyring
-                .find_secrets(&member.identity_key)
-                .filter(|it| it.derive_certificate_key() == member.certificate_key)?;
+            let secrets = keyring.find_signing_secrets(member.get_server_keys())?;
             Some(Participant::new(change_id, configuration, own_index, secrets))
         };
         let generation = state.get_key_generation();

@@ -1,8 +1,7 @@
 //! Handshakes in memory, between configurations with and without a member's secret key.
 
 use super::*;
-use rampart_core::link::PeerDirectory;
-use rampart_types::{Configuration, Parameters, crypto::deal_federation};
+use rampart_types::{Parameters, crypto::deal_federation};
 use rand::SeedableRng;
 use rustls::{ClientConnection, Connection, HandshakeKind, ServerConnection};
 
@@ -12,11 +11,8 @@ fn build_configs() -> (ClientConfig, ServerConfig, Arc<CertifiedKey>) {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let (genesis, secrets) = deal_federation(2, Parameters::default(), None, &mut rng);
     let public_key = [PUBLIC_KEY_PREFIX, &genesis.servers[0].identity_key.0].concat();
-    let peers = Arc::new(PeerTable::new(
-        PeerDirectory::new(&Configuration::from_genesis(&genesis).unwrap()).into(),
-    ));
-    let client = build_tls_configs(&peers, secrets[0].get_identity_seed()).unwrap().0;
-    let server = build_tls_configs(&peers, secrets[1].get_identity_seed()).unwrap().1;
+    let client = build_tls_configs(secrets[0].get_identity_seed()).unwrap().0;
+    let server = build_tls_configs(secrets[1].get_identity_seed()).unwrap().1;
     let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &[9; 32]].concat());
     let signing_key = aws_lc_rs::sign::any_eddsa_type(&private_key).unwrap();
     (client, server, Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key)))
