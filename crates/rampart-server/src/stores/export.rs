@@ -20,7 +20,7 @@ const SEGMENT_PREFIX: &str = "segment-";
 const DAY_PROOF_PREFIX: &str = "day-proof-";
 const GENESIS_NAME: &str = "genesis.json";
 const CHAIN_NAME: &str = "configurations.json";
-/// Holds the last position of the export in decimal, so that a copy without the newest segments fails.
+/// Holds in decimal the position up to which the export is complete, so that a partial copy fails.
 const LAST_POSITION_NAME: &str = "last-position";
 /// Each object of an export starts with one of these.
 pub(super) const OBJECT_PREFIXES: [&str; 5] =

@@ -127,7 +127,7 @@ fn verify_names_each_damaged_object_and_the_server_replaces_it() {
     let post_position = save_post(&cluster);
     register_accounts(&cluster, 10..1000);
     wait_for_seals(&Probe::new(&cluster, 0), 3);
-    let position = wait_for_valid_export(&cluster, 0, &path);
+    wait_for_valid_export(&cluster, 0, &path);
     let (url, complete_path) = (format_url(&path), list_segments(&path).remove(0));
     let erase = |cluster: &TestCluster, option| {
         let arguments = format!("erase --home server-0 --position {post_position}{option}");
@@ -135,13 +135,16 @@ fn verify_names_each_damaged_object_and_the_server_replaces_it() {
     };
     erase(&cluster, "");
     wait_until("the body is gone", || {
-        has_exported_body(&cluster, &url, post_position) == Some(false)
+        !complete_path.exists() && has_exported_body(&cluster, &url, post_position) == Some(false)
     });
     let stub_object = fs::read(&list_segments(&path)[0]).unwrap();
     erase(&cluster, " --undo");
     wait_until("the body is back", || {
         complete_path.exists() && has_exported_body(&cluster, &url, post_position) == Some(true)
     });
+    let position = wait_for_valid_export(&cluster, 0, &path);
+    let read_end = || fs::read_to_string(path.join("last-position")).unwrap_or_default();
+    wait_until("the export states its end", || read_end().trim().parse().ok() >= Some(position.0));
     cluster.kill(0);
 
     let segments = list_segments(&path);
@@ -151,6 +154,8 @@ fn verify_names_each_damaged_object_and_the_server_replaces_it() {
         fs::write(object_path, &bytes[..bytes.len() / 2]).unwrap();
         let name = object_path.file_name().unwrap().to_str().unwrap();
         verify_export(&cluster, &path, "").expect_failure(1, name);
+        fs::remove_file(object_path).unwrap();
+        assert_eq!(verify_export(&cluster, &path, "").exit_code, Some(1), "{name}");
         fs::write(object_path, bytes).unwrap();
     }
     let text = verify_export(&cluster, &path, &format!(" --min-position {position}"));
@@ -340,7 +345,8 @@ fn a_damaged_object_of_a_pruned_segment_follows_an_erasure_and_its_undo() {
             run_rampart(cluster.get_directory(), &arguments).expect_success();
             wait_until("the export follows erased.json", || {
                 has_exported_body(&cluster, &format_url(&path), position) == Some(has_body)
-                    && (!has_body || list_segments(&path)[0].to_string_lossy().ends_with("0000.gz"))
+                    && list_segments(&path)[0].to_string_lossy().ends_with("0000000000000000.gz")
+                        == has_body
             });
         }
     }

@@ -5,8 +5,7 @@
 
 use super::inventory::Inventory;
 use super::source::{BodyRules, LogSource, ObjectError, SegmentPlan};
-use super::{CHAIN_NAME, DAY_PROOF_PREFIX, GENESIS_NAME, LAST_POSITION_NAME};
-use super::{SEGMENT_PREFIX, SegmentName};
+use super::{CHAIN_NAME, DAY_PROOF_PREFIX, GENESIS_NAME, LAST_POSITION_NAME, SegmentName};
 use crate::stores::{RetryDelay, StoreUrl, UploadSettings};
 use crate::stores::{ownership::StoreOwner, transfer::ObjectSink};
 use crate::{Home, ServerHandle};
@@ -25,6 +24,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LISTING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A pass starts no new task after this time, so that failed ones are retried during a long export.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(30);
+/// A task that has failed fewer times is retried before those that always fail, which take turns.
+const MAX_COUNTED_FAILURES: u32 = 4;
 /// The scrub reads all verified segments again after a start and at this interval, to find bad sectors.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(14 * 24 * 3600);
 /// Providers charge for downloads. This is at most 23 GB a day.
@@ -39,13 +40,22 @@ pub(in crate::stores) struct Exporter {
     url: StoreUrl,
     writer: (StoreOwner, UploadSettings),
     inventory: Option<Inventory>,
-    /// The time and the message of the last failure of each pending task, by the name of its object.
-    failures: BTreeMap<String, (Instant, String)>,
+    /// The last failure of each pending task, by the name of its object.
+    failures: BTreeMap<String, Failure>,
     /// The bodies that neither the log nor the peers had, although no rule withholds them.
     unobtained_positions: BTreeSet<Position>,
     /// When that set was cleared, and the state of the bodies then.
     unobtained_since: Option<(Instant, BodyTrigger)>,
     scrub: Scrub,
+}
+
+/// The least one is retried first.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Failure {
+    /// Up to [`MAX_COUNTED_FAILURES`].
+    count: u32,
+    time: Instant,
+    message: String,
 }
 
 #[derive(Default)]
@@ -146,7 +156,7 @@ impl Exporter {
             let trigger = self.get_trigger();
             let result = self.run_pass(&trigger);
             let message = match &result {
-                Ok(_) => self.failures.values().next().map(|(_, message)| message.clone()),
+                Ok(_) => self.failures.values().next().map(|it| it.message.clone()),
                 Err(error) => Some(error.to_string()),
             };
             report.set_error(message.map(|message| format!("{}: {message}", self.url)));
@@ -252,18 +262,18 @@ impl Exporter {
             }
         }
         let mut segment_tasks = self.list_segment_tasks(inventory, rules);
-        let task_count = segment_tasks.len();
+        let is_end_due = !segment_tasks.is_empty()
+            || inventory.stated_position != Some(inventory.get_last_position());
         // A joiner can neither read nor verify a segment before it has the stripe table.
-        let missing_table_size = log.get_missing_table_size();
+        let (task_count, missing_table_size) = (segment_tasks.len(), log.get_missing_table_size());
         segment_tasks
             .retain(|it| it.plan.name.last_position > missing_table_size || it.may_remove_body());
-        let has_failed = |it: &SegmentTask| self.failures.contains_key(&it.plan.name.to_string());
-        if (task_count > 0 || inventory.stated_position != Some(inventory.get_last_position()))
-            && segment_tasks.iter().filter(|it| !has_failed(it)).count() == task_count
-        {
+        let has_all_tasks = has_day_proofs && segment_tasks.len() == task_count;
+        tasks.extend(segment_tasks.into_iter().map(Task::Segment));
+        let has_failed = |task: &Task| self.failures.contains_key(&task.format_object_name());
+        if is_end_due && has_all_tasks && !tasks.iter().any(has_failed) {
             tasks.push(Task::LastPosition);
         }
-        tasks.extend(segment_tasks.into_iter().map(Task::Segment));
         tasks.sort_by_key(Task::get_priority);
         Ok((tasks, has_day_proofs))
     }
@@ -304,7 +314,7 @@ impl Exporter {
         tasks: Vec<Task>,
         body_trigger: &BodyTrigger,
     ) -> io::Result<PassOutcome> {
-        let find_failure = |it: &Task| self.failures.get(&it.format_object_name()).map(|it| it.0);
+        let find_failure = |it: &Task| self.failures.get(&it.format_object_name()).cloned();
         let (mut failed_tasks, new_tasks): (Vec<_>, Vec<_>) =
             tasks.into_iter().partition(|task| find_failure(task).is_some());
         failed_tasks.sort_by_cached_key(find_failure);
@@ -325,7 +335,9 @@ impl Exporter {
                     Ok(()) => drop(self.failures.remove(&name)),
                     Err(error) => {
                         let message = format!("cannot export {name}: {error}");
-                        self.failures.insert(name, (Instant::now(), message));
+                        let count = self.failures.get(&name).map_or(1, |it| it.count + 1);
+                        let (count, time) = (count.min(MAX_COUNTED_FAILURES), Instant::now());
+                        self.failures.insert(name, Failure { count, time, message });
                         if is_retry {
                             let is_blocked = outcome == PassOutcome::Idle;
                             return Ok(if is_blocked { PassOutcome::Blocked } else { outcome });
@@ -352,9 +364,8 @@ impl Exporter {
                 inventory.verified_metadata.insert(name.clone());
             }
             Task::Chain => self.write_chain(inventory)?,
-            // A lower position must not hide a segment that is lost.
-            Task::LastPosition if self.failures.keys().any(|it| it.starts_with(SEGMENT_PREFIX)) => {
-            }
+            // It states that the export is complete up to that position.
+            Task::LastPosition if self.failures.keys().any(|it| it != LAST_POSITION_NAME) => {}
             Task::LastPosition => {
                 let position = inventory.get_last_position();
                 inventory.write_metadata(LAST_POSITION_NAME, format!("{position}\n").as_bytes())?;

@@ -35,7 +35,7 @@ struct ExportReport {
     /// The newest epoch among their certificates.
     epoch: Epoch,
     day_count: u64,
-    /// Ended days whose proof the export lacks.
+    /// Ended days whose proof the server has yet to export.
     missing_day_proof_count: u64,
     /// Stubs of events that were not rejected: erased by an order, or withheld by the server.
     withheld_body_count: u64,
@@ -44,6 +44,8 @@ struct ExportReport {
 struct ExportVerifier {
     verifier: ReceiptVerifier,
     export: ExportReader,
+    /// The export's server has stored every segment and day proof up to this position.
+    stated_position: Position,
 }
 
 /// Checks that the export has every position of one log from 1 on, each under a valid certificate.
@@ -68,7 +70,8 @@ pub fn run_verify(arguments: VerifyArguments, output: Output) -> Result<()> {
             "the export ends at position {last_position}, but {origin} is {position}"
         );
     }
-    let mut verifier = ExportVerifier { verifier: ReceiptVerifier::new(federation)?, export };
+    let mut verifier =
+        ExportVerifier { verifier: ReceiptVerifier::new(federation)?, export, stated_position };
     verifier.extend_chain()?;
     let log_root = MerkleFrontier::default().compute_root();
     let (bar, mut report) = (
@@ -167,6 +170,10 @@ impl ExportVerifier {
             if let EntryContent::DayEnd(day_end) = &entry.content {
                 let (day, digest) = (day_end.certificate.day, day_end.certificate.proof_digest);
                 let proof = self.export.read_day_proof(day)?;
+                ensure!(
+                    proof.is_some() || entry.position > self.stated_position,
+                    "day-proof-{day} is missing"
+                );
                 report.day_count += 1;
                 report.missing_day_proof_count += u64::from(proof.is_none());
                 ensure!(
