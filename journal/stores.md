@@ -14,6 +14,7 @@ Shards grow without bound, so they must leave a small disk. A pruned log also ne
 | Ownership | The owner is in an object's name; write, then list | One object with a fixed name: two servers can both win, unless the provider has conditional writes |
 | Two URLs of one store | A random part of that name identifies the store | Comparing URLs: a link or a new credentials file would make the mover delete the only copy |
 | The export's unit | A segment: 700 objects a day at 10,000 events/s | A stripe, as designed: 210,000 a day |
+| Which exported objects count | See [verified-exports.md](verified-exports.md) | Their names |
 | Erasure in an export | The name has a hash of the withheld positions, and each pass compares names | A hook in the erasure: it needs a durable queue, and misses a store that was unreachable |
 | What an import restores | Shards, and with `--all-fragments` 256 more fragments | Segment files: the log is one range, so a pruned server has no use for a single old segment |
 
@@ -33,5 +34,3 @@ Beside 1,000 events/s and segments of 64 KiB, 50 audits of a pruning server and 
 
 - A full store and a truncated reply are tested against a mock, and all else against MinIO. No other provider, no TLS endpoint and no virtual-host addressing was tested.
 - A server that restarts while its store is unreachable cannot tell which shards exist, and seals nothing until it can.
-- After `erase --undo` or a cancelled order, the export of a pruned segment keeps its stub. Delete the object, and the next start exports it again.
-- Two mirrors that export to one prefix are not told apart.

@@ -19,7 +19,19 @@ None of the rejected ones was built or timed.
 | An object that always fails | Tasks that have not failed run first, and one failure ends the retries of a pass | Ending the pass at the first error, as before: one object with 403 stopped all others |
 | The export's end | The object `last-position`, and `--min-position` | A signed end: nothing offline can show that no newer one exists, so it would detect no more than an incomplete copy |
 
-## Wrong guesses
+## Measurements
 
-- **Equal entries make an object valid.** A segment from before the fork can have a void certificate, which becomes invalid once the members change before its position.
-- **An object beyond the known seals is void.** A server whose encoding lags, or whose `seal` records were voided, has valid objects there. They are verified, and follow erasures.
+One server exported four segments of 32 MiB to MinIO on loopback, on four cores that other tests shared. The programs alternated: 0.4.0 as a release build, and this one in the optimized test profile.
+
+| Seconds | 0.4.0 | With the read-back |
+|---|---|---|
+| Export | 2.26, 3.04, 2.80 | 2.17, 2.40, 2.11 |
+| `storage verify` | 1.00, 1.08, 0.99 | 0.83, 0.99, 0.93 |
+
+On loopback the read-back costs less than the noise. On a slower link it adds one download of each segment.
+An export that 0.4.0 had spliced was refused by `verify`, repaired after the upgrade, and then continued by 0.4.0. A wiped server uploaded no object again.
+
+## Traps
+
+- **Equal entries do not make an object valid.** A segment from before the fork can have a void certificate, which becomes invalid once the members change before its position.
+- **An object beyond the known seals need not be void.** A server whose encoding lags, or whose `seal` records were voided, has valid objects there. They are verified, and follow erasures.

@@ -5,5 +5,5 @@
 - **Cause:** segments were the only objects that were not read back.
 - **Fix:** every writer of an object uses `ObjectSink`, whose commit reads the object back and compares its hash. A crash before that leaves the segment unverified. A scrub finds later damage.
 - **Rejected:** a checksum header. It covers only the transfer to providers that check it, and no directory.
-- **Tests:** `exports::a_segment_that_the_store_corrupts_or_refuses_holds_up_no_other`, and `s3::tests::an_upload_fails_if_the_store_returns_other_bytes`.
+- **Test:** `exports::a_segment_that_the_store_corrupts_or_refuses_holds_up_no_other`.
 - **Cost:** each segment is downloaded once.
