@@ -34,7 +34,18 @@ tests:
         alertname: RampartNoFaultMargin
         exp_alerts:
           - exp_labels: { instance: a, severity: critical }
-            exp_annotations: { summary: "a sees so many absent members that one more failure stops commits." }
+            exp_annotations: { summary: "a sees so many members that are absent or lack shards that one more failure can stop commits or lose entries." }
+  - name: Members without shards are reported also while a margin remains
+    interval: 1m
+    input_series:
+      - { series: 'rampart_members_without_shards{instance="a"}', values: 0 2x4 }
+      - { series: 'rampart_members_without_shards{instance="b"}', values: 0 1 0x3 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: RampartMembersLackShards
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a sees members that lack shards. Replace no disk of a member while another is not current." }
   - name: Refusals of invalid events do not count
     interval: 1m
     input_series:

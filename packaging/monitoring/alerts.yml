@@ -32,7 +32,13 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} sees so many absent members that one more failure stops commits."
+          summary: "{{ $labels.instance }} sees so many members that are absent or lack shards that one more failure can stop commits or lose entries."
+      - alert: RampartMembersLackShards
+        expr: rampart_members_without_shards > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sees members that lack shards. Replace no disk of a member while another is not current."
       - alert: RampartVoteRequested
         expr: rampart_cause{code="vote_requested"} == 1
         for: 1h

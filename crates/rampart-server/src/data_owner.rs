@@ -3,7 +3,7 @@
 use crate::ServerHandle;
 use anyhow::{Result, bail};
 use rampart_storage::{Disk, FileDisk, atomic_file::replace_file};
-use rampart_types::{Digest, Federation, MemberId, ServerIndex, api::ServerState, encode};
+use rampart_types::{Digest, Federation, MemberId, ServerIndex, encode};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -72,7 +72,7 @@ pub(crate) fn write_owner(directory: &Path, federation: &Federation, own_id: Mem
 
 /// Marks a `directory` on which the server had to recover first.
 pub(crate) async fn write_owner_once_current(handle: ServerHandle, directory: PathBuf) {
-    while handle.get_label().state != ServerState::Current {
+    while !handle.is_log_current() {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let Some(own_id) = handle.get_member_id() else { return };

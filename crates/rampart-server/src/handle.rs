@@ -56,6 +56,8 @@ pub(crate) struct OrderedBatches {
 #[derive(Clone, Debug)]
 pub struct ServerView {
     pub label: Label,
+    /// The state of the label, except that it is `Current` also while this member awaits its shards (H5).
+    pub log_state: ServerState,
     /// The certificate at `label.committed_position`. `None` before the first commit.
     pub certificate: Option<Arc<CommitCertificate>>,
     /// The served log holds everything that was saved this long ago. `None` before the first
@@ -220,6 +222,12 @@ impl ServerHandle {
         &self.0.log_reader
     }
 
+    /// Returns whether the log is fresh, so that this server does a member's work. Unlike the label, it
+    /// does not wait for shards.
+    pub(crate) fn is_log_current(&self) -> bool {
+        self.get_view().log_state == ServerState::Current
+    }
+
     /// Returns the label of a reply that is sent now.
     pub fn get_label(&self) -> Label {
         self.get_view().label
@@ -252,7 +260,7 @@ impl ServerHandle {
         let staleness =
             own_vertex_created_at.max(confirmed_at).map(|time| read_clock().saturating_sub(time));
         let peers = self.count_peers();
-        let state = if self.get_halt_reason().is_some() {
+        let log_state = if self.get_halt_reason().is_some() {
             ServerState::Halted
         } else if peers.connected_count < peers.required_count {
             ServerState::NoQuorum
@@ -264,12 +272,18 @@ impl ServerHandle {
         } else {
             ServerState::CatchingUp
         };
+        let is_awaiting_shards = self.0.ledger_status.lock().shards.is_awaiting_shards;
+        let state = match log_state {
+            ServerState::Current if is_awaiting_shards => ServerState::CatchingUp,
+            state => state,
+        };
         let (committed_position, day) = certificate
             .as_ref()
             .map(|certificate| (certificate.checkpoint.log_size, certificate.checkpoint.day))
             .unwrap_or_default();
         ServerView {
             label: Label { committed_position, day, state },
+            log_state,
             certificate,
             staleness,
             control_state,

@@ -173,6 +173,16 @@ impl MetricWriter<'_> {
                 "Sealed segments without this member's shard",
                 Some(status.missing_shard_count),
             ),
+            (
+                "unchecked_shards",
+                "Sealed segments whose shards this member has yet to check",
+                Some(status.unchecked_shard_count),
+            ),
+            (
+                "members_without_shards",
+                "Members that have lost shards or cannot reach them",
+                Some(handle.get_ledger_status().shards.members_without_shards.len() as u64),
+            ),
             ("first_stored_position", "First position that is not pruned", Some(first_position.0)),
         ];
         for (name, help, value) in gauges {

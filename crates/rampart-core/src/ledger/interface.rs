@@ -176,6 +176,7 @@ pub struct LedgerStatus {
     pub sealing: super::sealing::SealingStatus,
     pub joining: super::JoiningStatus,
     pub storage: StorageStatus,
+    pub shards: super::ShardStatus,
     pub counters: LedgerCounters,
 }
 

@@ -29,6 +29,9 @@ use std::time::Duration;
 /// is noticed within the same time.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Who lacks shards, and whether any of this member's is missing or unchecked.
+type ShardState = (super::ShardStatus, bool);
+
 /// The ledger state machine. Blocking calls of its store are its only effects besides outputs.
 pub struct Ledger {
     context: Context,
@@ -58,7 +61,7 @@ pub struct Ledger {
     is_halted: bool,
     next_status_at: Timestamp,
     /// The fields of the last status whose change is reported at once.
-    reported_state: (Day, Day, bool, bool, Option<Checkpoint>),
+    reported_state: (Day, Day, bool, bool, Option<Checkpoint>, ShardState),
 }
 
 impl Ledger {
@@ -143,6 +146,7 @@ impl Ledger {
             LedgerInput::Message { sender, message } => self.route_message(sender, message)?,
             LedgerInput::Link { peer, event } => {
                 self.sources.handle_link(peer, event);
+                self.history.handle_link(peer, event);
                 if event == LinkEvent::Connected && !is_forked {
                     self.day_shares.handle_connection(peer, effects);
                     self.evidence.send_pending(ServerSet::from_iter([peer]), effects);
@@ -288,6 +292,7 @@ impl Ledger {
                 self.history.handle_request(sender, request, effects)
             }
             LedgerMessage::Fragments(reply) => self.history.handle_reply(sender, *reply, effects),
+            LedgerMessage::ShardReport(report) => self.history.handle_shard_report(sender, report),
             LedgerMessage::Request(request) => {
                 self.serving.answer_request(&self.log, sender, request, effects)
             }
@@ -503,6 +508,7 @@ impl Ledger {
             sealing: self.resealer.extend_status(self.sealer.get_status().clone()),
             joining: self.joining.get_status(),
             storage: self.history.get_status(&self.log),
+            shards: self.history.shard_status,
             counters: self.effects.counters,
         };
         let state = (
@@ -511,6 +517,10 @@ impl Ledger {
             status.catch_up_target.is_some(),
             status.is_rebuilding_replay_set,
             status.unreached_checkpoint,
+            (
+                status.shards,
+                status.storage.missing_shard_count + status.storage.unchecked_shard_count > 0,
+            ),
         );
         if state != self.reported_state || self.effects.now >= self.next_status_at {
             self.reported_state = state;

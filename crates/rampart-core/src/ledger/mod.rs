@@ -33,7 +33,7 @@ pub use epoch_start::EpochStart;
 pub use evidence::{assess_evidence, read_stored_evidence};
 pub use executor::*;
 pub use halt::HaltReason;
-pub use history::{DiskUsage, RETAINED_SEGMENT_COUNT, SealedStripe, compute_reserve};
+pub use history::{DiskUsage, RETAINED_SEGMENT_COUNT, SealedStripe, ShardStatus, compute_reserve};
 pub use interface::*;
 pub use job::*;
 pub use joining::JoiningStatus;

@@ -62,10 +62,19 @@ pub struct FragmentReply {
     pub request: FragmentRequest,
     /// Empty if the sender has none.
     pub fragments: FragmentSet,
-    /// Whether the sender has further fragments, with higher indexes.
+    /// Whether the sender has further fragments, with higher indexes, or cannot tell which it has.
     pub has_more: bool,
     /// The first position whose entry the sender stores.
     pub first_position: Position,
+}
+
+/// What a member has of the sealed history (H5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardReport {
+    /// Whether it has lost shards, or cannot reach them.
+    pub lacks_shards: bool,
+    /// Whether it stores the entries from position 1 on.
+    pub has_all_entries: bool,
 }
 
 /// Stored data that one server asks of another.
@@ -213,6 +222,8 @@ pub enum LedgerMessage {
     AddressRequest(Vec<MemberId>),
     /// Answers `AddressRequest`, with a `HOST:PORT` of each server for which the sender has one.
     Addresses(Vec<(MemberId, String)>),
+    /// Sent on each new link, after each change, and regularly.
+    ShardReport(ShardReport),
 }
 
 impl LedgerMessage {

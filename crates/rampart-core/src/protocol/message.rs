@@ -114,6 +114,7 @@ impl Message {
     pub fn get_protocol_version(&self) -> u32 {
         match self {
             Self::Ledger(LedgerMessage::AddressRequest(_) | LedgerMessage::Addresses(_)) => 9,
+            Self::Ledger(LedgerMessage::ShardReport(_)) => 9,
             _ => MIN_PROTOCOL_VERSION,
         }
     }

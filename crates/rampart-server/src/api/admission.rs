@@ -130,7 +130,7 @@ pub(super) async fn process_submissions(
         let is_holding = admission == Admission::Unavailable
             && !api.handle.get_role().has_left()
             && api.handle.find_own_exclusion().is_none()
-            && api.handle.get_label().state == ServerState::Current
+            && api.handle.is_log_current()
             && now < started_at + AVAILABILITY_TIMEOUT;
         let mut due: Vec<_> = held.extract_if(.., |it| !is_holding || it.is_due(now)).collect();
         let admission = if is_holding { Admission::Overloaded } else { admission };

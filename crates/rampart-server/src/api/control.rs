@@ -82,7 +82,7 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
             api.pending.lock().abandon_events();
         }
         let label = handle.get_label();
-        if label.state != ServerState::Current || handle.get_admission() == Admission::Unavailable {
+        if !handle.is_log_current() || handle.get_admission() == Admission::Unavailable {
             continue;
         }
         let Some((state, signer)) = handle.get_control_state().zip(handle.get_signer()) else {

@@ -40,22 +40,29 @@ impl MemberReport {
         self.configuration_number.filter(|it| *it == handle.get_configuration().number)?;
         let peers = handle.list_peers().into_iter();
         let unlinked: ServerSet = peers.filter(|it| !it.is_connected).map(|it| it.index).collect();
-        match handle.get_label().state {
+        match handle.get_view().log_state {
             ServerState::Current => Some(self.absent_members | (unlinked - self.active_members)),
             ServerState::NoQuorum => Some(self.absent_members | unlinked),
             ServerState::CatchingUp | ServerState::Halted => None,
         }
     }
 
-    /// Returns the members that are known to be absent or excluded.
+    /// Returns the members that are known to be absent or excluded, or to lack shards.
     pub fn find_failed_members(&self, handle: &ServerHandle) -> ServerSet {
-        self.find_absent_members(handle).unwrap_or(self.absent_members) | self.excluded_members
+        self.add_unfit_members(
+            self.find_absent_members(handle).unwrap_or(self.absent_members),
+            handle,
+        )
+    }
+
+    fn add_unfit_members(&self, absent: ServerSet, handle: &ServerHandle) -> ServerSet {
+        absent | self.excluded_members | handle.get_ledger_status().shards.members_without_shards
     }
 
     /// Returns the status with the present counts of absent and failed members.
     pub fn build_status(&self, handle: &ServerHandle) -> MembershipStatus {
         let absent = self.find_absent_members(handle);
-        let failed_count = absent.map(|absent| (absent | self.excluded_members).len());
+        let failed_count = absent.map(|absent| self.add_unfit_members(absent, handle).len());
         MembershipStatus {
             absent_member_count: absent.map(|it| it.len()),
             fault_margin: failed_count.map(|it| self.status.max_faulty_count as i64 - it as i64),
@@ -79,8 +86,7 @@ pub(super) async fn monitor_members(handle: &ServerHandle, home: &Home) {
                 configuration_number: consensus.configuration_number,
                 latest_rounds: &consensus.latest_rounds,
                 present_members: consensus.follower_peers | own_index.into_iter().collect(),
-                is_complete: handle.get_label().state == ServerState::Current
-                    && !consensus.is_follower,
+                is_complete: handle.is_log_current() && !consensus.is_follower,
             };
             observer.add_sample(read_clock(), &sample, &state, &policy);
             let observations = observer.collect_confirmed_observations();

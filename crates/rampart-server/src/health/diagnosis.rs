@@ -200,8 +200,8 @@ impl Diagnosis<'_> {
         if !failed.is_empty() && 2 * failed.len() >= max_faulty_count {
             let servers: Vec<_> = failed.iter().map(|server| server.to_string()).collect();
             let message = format!(
-                "{} members are absent or excluded (servers {}), and the federation tolerates \
-                 {max_faulty_count}; see `rampart member list`",
+                "{} members are absent or excluded, or lack shards (servers {}), and the federation \
+                 tolerates {max_faulty_count}; see `rampart member list`",
                 servers.len(),
                 format_list(&servers)
             );
@@ -441,6 +441,14 @@ impl Diagnosis<'_> {
                 return;
             }
             (ServerState::NoQuorum, _) if self.messages.contains_key(&CauseCode::Joining) => return,
+            _ if view.log_state == ServerState::Current && view.label.state != view.log_state => {
+                let status = handle.get_storage_status();
+                let message = format!(
+                    "this member votes, but counts as a lost disk until it has restored {} shards and checked {}",
+                    status.missing_shard_count, status.unchecked_shard_count
+                );
+                (CauseCode::AwaitingShards, message)
+            }
             _ if view.staleness.is_none() && self.now < started_at + bound => {
                 (CauseCode::Starting, "this server connects to its peers and joins them".into())
             }

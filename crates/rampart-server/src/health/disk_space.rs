@@ -3,7 +3,7 @@
 use crate::{ServerHandle, read_clock};
 use rampart_core::Timestamp;
 use rampart_types::DECODING_FRAGMENT_COUNT;
-use rampart_types::api::{DiskSpace, PruningWait, ServerState, StorageStatus};
+use rampart_types::api::{DiskSpace, PruningWait, StorageStatus};
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ impl ServerHandle {
 pub(crate) async fn monitor_disk_space(handle: ServerHandle, data_directory: PathBuf) {
     let mut window = GrowthWindow::default();
     loop {
-        let is_current = handle.get_label().state == ServerState::Current;
+        let is_current = handle.is_log_current();
         let stored_bytes = is_current.then(|| handle.get_log_reader().estimate_stored_bytes());
         let log_growth = window.add_sample(read_clock(), stored_bytes);
         let growth_bytes_per_day = (log_growth as f64 * estimate_retained_share(&handle)) as u64;

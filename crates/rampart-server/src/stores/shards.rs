@@ -18,6 +18,7 @@ use rampart_core::ledger::{ObjectStore, ObjectWriter, sealing::ShardStore};
 use rampart_storage::checksum::read_sealed_file;
 use rampart_storage::{DirectoryStore, Disk, FileDisk, ZeroFillDisk};
 use reserve::ReservingStore;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeSet, io, ops::Range, sync::Arc, time::Duration};
 
 /// Lists the URL and the marker of each store that may have shards.
@@ -42,6 +43,10 @@ struct Shared {
     count_sealed_segments: SealedSegmentCounter,
     state: Mutex<State>,
     signal: Condvar,
+    /// `State::revision`, or 0 during an outage. The ledger's thread reads it, and `state` is held during fsyncs.
+    revision: AtomicU64,
+    /// Held by the one read that may wait for a store whose last request has failed.
+    probe: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -54,7 +59,7 @@ struct State {
     busy_names: BTreeSet<String>,
     /// Grows after a shard has got a new location, and before it loses the old one.
     move_count: u64,
-    /// Grows with each listing of a store, and at the end of each outage.
+    /// Grows with each listing of a store, and at the start and the end of each outage.
     revision: u64,
     /// Whether a shard was committed, or a read has failed, since the mover's last pass.
     is_pass_due: bool,
@@ -125,15 +130,18 @@ impl ShardLocations {
         let state = State { is_started: remotes.is_empty(), remotes, ..State::default() };
         let local = Arc::new(DirectoryStore(disk.clone()));
         let reserving_local = Arc::new(ReservingStore(DirectoryStore(disk.clone())));
-        let (state, signal) = (state.into(), Condvar::new());
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             disk,
             local,
             reserving_local,
             count_sealed_segments,
-            state,
-            signal,
-        })))
+            state: state.into(),
+            signal: Condvar::new(),
+            revision: AtomicU64::new(0),
+            probe: Mutex::new(()),
+        };
+        shared.advance_revision(&mut shared.state.lock());
+        Ok(Self(Arc::new(shared)))
     }
 
     /// Opens the shards for another process than their server, and lists the stores once.
@@ -197,15 +205,21 @@ impl Shared {
     fn observe_request<T>(&self, store: &OwnedStore, result: io::Result<T>) -> io::Result<T> {
         let mut state = self.state.lock();
         if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == store.marker)
-            && std::mem::replace(&mut remote.has_failed, result.is_err())
+            && std::mem::replace(&mut remote.has_failed, result.is_err()) != result.is_err()
         {
-            state.revision += u64::from(result.is_ok());
+            self.advance_revision(&mut state);
         }
         result
     }
 
+    fn advance_revision(&self, state: &mut State) {
+        state.revision += 1;
+        let is_reachable = state.remotes.iter().all(|it| it.listing.is_ok() && !it.has_failed);
+        self.revision.store(if is_reachable { state.revision } else { 0 }, Relaxed);
+    }
+
     fn is_reachable(&self) -> bool {
-        self.state.lock().remotes.iter().all(|it| it.listing.is_ok() && !it.has_failed)
+        self.revision.load(Relaxed) > 0
     }
 
     fn request_pass(&self) {
@@ -258,6 +272,16 @@ impl Shared {
     fn read_remote_copy(&self, name: &str, offsets: &Range<u64>) -> io::Result<Option<Vec<u8>>> {
         for holder in self.find_holders(name) {
             let (url, store) = holder?;
+            // A silent store must not block all threads of the pool.
+            let has_failed = self
+                .state
+                .lock()
+                .remotes
+                .iter()
+                .any(|it| it.marker == store.marker && it.has_failed);
+            let build_error = || add_url(&url, io::Error::other("its last request has failed"));
+            let _probe =
+                has_failed.then(|| self.probe.try_lock().ok_or_else(build_error)).transpose()?;
             let result =
                 match (store.objects.read_object(name, offsets.clone()), url.get_directory()) {
                     (Err(error), Some(path)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -325,7 +349,7 @@ impl ObjectStore for ShardLocations {
     }
 
     fn get_revision(&self) -> Option<u64> {
-        self.0.is_reachable().then(|| self.0.state.lock().revision)
+        Some(self.0.revision.load(Relaxed)).filter(|it| *it > 0)
     }
 
     fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {

@@ -511,6 +511,10 @@ impl Simulation {
                 LedgerOutput::Status(status) => {
                     self.checker
                         .observe_invalid_replies(server, status.counters.invalid_reply_count)?;
+                    self.awaiting_servers.remove(server);
+                    if status.shards.is_awaiting_shards {
+                        self.awaiting_servers.insert(server);
+                    }
                     self.get_process(server).view.ledger = *status;
                 }
                 LedgerOutput::Halted(HaltReason::Store(error)) => {

@@ -278,7 +278,7 @@ impl Simulation {
     /// Returns whether at most `f` servers are faulty, and no entry is lost, if `server` loses its disk.
     fn can_lose_disk(&self, server: ServerIndex) -> bool {
         let mut faulty = self.checker.get_faulty_servers() | self.scenario.stopped_servers;
-        faulty |= self.find_servers_without_shards();
+        faulty |= self.awaiting_servers;
         faulty.insert(server);
         faulty.len() <= self.scenario.get_min_committee().get_max_faulty()
             && self.intact_server != Some(server)
@@ -308,7 +308,6 @@ impl Simulation {
     fn replace_disk(&mut self, server: ServerIndex, disk: MemoryDisk) {
         tracing::debug!(time = ?self.get_time(), %server, "replace disk");
         self.servers[server.as_usize()].disk = disk;
-        self.replaced_disks.insert(server);
         self.servers[server.as_usize()].resume_records.replace_with(|it| ResumeRecords {
             epochs: it.epochs,
             signed_plan: it.signed_plan.take(),

@@ -3,12 +3,10 @@
 use super::checker::Violation;
 use super::scenario::{choose, create_random};
 use super::{ROUND_INTERVAL, Scenario, Simulation};
-use rampart_core::ledger::{LedgerInput, StoreError, sealing::ShardStore};
-use rampart_storage::DirectoryStore;
+use rampart_core::ledger::{LedgerInput, StoreError};
 use rampart_types::api::DiskLimit;
 use rampart_types::merkle::verify_inclusion;
 use rampart_types::{Position, ServerIndex, ServerSet};
-use std::sync::Arc;
 
 /// The pruned positions that each server must serve at the end of a run.
 const READ_COUNT: u64 = 3;
@@ -89,19 +87,6 @@ impl Simulation {
             }
             _ => Ok(false),
         }
-    }
-
-    /// Returns the members that have lost a disk and still lack a shard. With pruning, they count toward `f`.
-    pub(super) fn find_servers_without_shards(&self) -> ServerSet {
-        let lacks_shard = |server: &ServerIndex| {
-            // A copy has no armed failure, and counts no operation of the server's disk.
-            let disk = DirectoryStore(Arc::new(self.get_disk(*server).copy()));
-            let store = ShardStore { shards: Arc::new(disk), ..self.get_shard_store(*server) };
-            let generations = store.list_shard_generations().unwrap_or_default();
-            (0..self.get_sealed_count()).any(|index| !generations.contains_key(&index))
-        };
-        let servers = self.replaced_disks & self.get_members();
-        servers.iter().filter(|_| self.scenario.has_pruning()).filter(lacks_shard).collect()
     }
 
     /// Describes the first of `servers` that lacks a shard, or has yet to serve some of `1..=sealed_size`.

@@ -98,8 +98,8 @@ pub struct Simulation {
     pub(super) is_healed: bool,
     /// The server that may hold the only copy of entries, so that no fault may change its disk.
     pub(super) intact_server: Option<ServerIndex>,
-    /// The servers whose disks a fault has wiped, or restored from a copy.
-    pub(super) replaced_disks: ServerSet,
+    /// The members that are not `current` by their last status, because they await their shards (H5).
+    pub(super) awaiting_servers: ServerSet,
     pub(super) action_count: u64,
     /// The time of the latest action, and the number of actions at that time.
     simultaneous_actions: (Duration, u64),
@@ -135,7 +135,7 @@ impl Simulation {
             sent_messages: None,
             is_healed: false,
             intact_server: None,
-            replaced_disks: ServerSet::EMPTY,
+            awaiting_servers: ServerSet::EMPTY,
             action_count: 0,
             simultaneous_actions: (Duration::ZERO, 0),
             disk_scan_count: 0,

@@ -20,6 +20,7 @@ mod pruning;
 mod repair;
 mod replay_keys;
 mod serving;
+mod shard_restoration;
 mod snapshots;
 mod withheld_bodies;
 mod zeroed_sectors;

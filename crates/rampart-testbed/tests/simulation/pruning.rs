@@ -195,6 +195,32 @@ fn a_restarted_server_counts_each_absent_shard_as_missing_or_unchecked() -> Test
 }
 
 #[test]
+fn the_shard_counts_change_together_with_the_members() -> TestResult {
+    let mut scenario = create_changing_scenario(7);
+    scenario.member_changes = Some(MemberChanges::new(7));
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_seals(&mut simulation, 3)?;
+    simulation.change_members(build_set(0..6));
+    let mut servers = build_set(0..6);
+    let has_switched = |it: &Simulation, server: ServerIndex| {
+        let state = get_view(it, server.0).control_state.as_ref();
+        state.is_some_and(|state| state.get_configuration().number.0 == 1)
+    };
+    while !servers.is_empty() {
+        simulation.run_until("a member switches", |it| {
+            servers.iter().any(|server| has_switched(it, server))
+        })?;
+        let server = servers.iter().find(|it| has_switched(&simulation, *it)).unwrap();
+        // Each shard needs 171 indexes instead of 114. That is no loss.
+        let status = &get_view(&simulation, server.0).ledger;
+        assert!(status.storage.missing_shard_count + status.storage.unchecked_shard_count > 0);
+        assert_eq!(status.shards, Default::default());
+        servers.remove(server);
+    }
+    Ok(())
+}
+
+#[test]
 fn all_members_are_replaced_in_turn_and_pruned_history_stays() -> TestResult {
     let mut simulation = Simulation::new(create_changing_scenario(8))?;
     wait_for_pruning(&mut simulation, build_set(0..4), 3)?;

@@ -114,6 +114,8 @@ define_cause_codes! {
     FollowerMode = "follower_mode", Warning;
     /// The server downloads entries that it has missed.
     DownloadingLog = "downloading_log", Info;
+    /// The member's log is up to date, but it has yet to restore or check shards.
+    AwaitingShards = "awaiting_shards", Info;
     /// The process has just started.
     Starting = "starting", Info;
     /// A quorum is reachable, but this server has served no commit within the freshness bound.
@@ -124,7 +126,7 @@ define_cause_codes! {
     SlowServers = "slow_servers", Warning;
     /// The server refuses submissions because its queue of events is full.
     Overloaded = "overloaded", Info;
-    /// Half of the members that may fail are absent or excluded.
+    /// Half of the members that may fail are absent or excluded, or lack shards.
     QuorumMarginLow = "quorum_margin_low", Warning;
     /// The file system of the data directory will soon be full.
     LowDiskSpace = "low_disk_space", Warning;

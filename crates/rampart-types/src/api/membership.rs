@@ -51,7 +51,7 @@ pub struct MembershipStatus {
     /// The members without a vertex for a freshness bound, or with neither a link nor a new vertex.
     /// `None` unless the server is a member, and `current` or without a quorum.
     pub absent_member_count: Option<usize>,
-    /// `f` less the absent or excluded members. `None` like `absent_member_count`.
+    /// `f` less the members that are absent or excluded, or lack shards. `None` like `absent_member_count`.
     pub fault_margin: Option<i64>,
     /// The version of the active configuration.
     pub protocol_version: u32,

@@ -79,6 +79,8 @@ enum Outcome {
     Fragments {
         fragments: FragmentSet,
         has_more: bool,
+        /// The size of the fragments that were read and verified, up to that of a full reply.
+        read_bytes: usize,
     },
     /// The fragments must be computed from a stripe of this length.
     NeedsStripe(usize),
@@ -86,7 +88,14 @@ enum Outcome {
 
 impl Default for Outcome {
     fn default() -> Self {
-        Self::Fragments { fragments: FragmentSet::default(), has_more: false }
+        Self::Fragments { fragments: FragmentSet::default(), has_more: false, read_bytes: 0 }
+    }
+}
+
+impl Outcome {
+    /// This server cannot tell whether it has fragments, so the requester must not take them for lost.
+    fn build_unknown() -> Self {
+        Self::Fragments { fragments: FragmentSet::default(), has_more: true, read_bytes: 0 }
     }
 }
 
@@ -136,7 +145,7 @@ fn read_fragments(
     let seal = stores.log.find_seal(request.position);
     let seal = seal.filter(|it| it.generation == request.generation);
     let stored = seal.map(|it| stores.shards.read_sealed_table(&it)).transpose()?.flatten();
-    let Some(stored) = stored else { return Ok(Outcome::default()) };
+    let Some(stored) = stored else { return Ok(Outcome::build_unknown()) };
     let descriptor = StripeDescriptor::new(&stored, request.position);
     let stripe_length = descriptor.row.byte_count as usize;
     let fragment_length = compute_fragment_length(stripe_length);
@@ -151,15 +160,16 @@ fn read_fragments(
         _ => read_own_fragments(stores, &stored, descriptor.row_index)?,
     };
     let Some(own_fragments) = own_fragments else { return Ok(Outcome::default()) };
+    let read_bytes = max_reply_bytes.min(own_fragments.iter_indexes().len() * fragment_length);
     let FragmentSelection::Stored { first_index } = request.selection else {
         let fragments = own_fragments.select_fragments(|it| member_indexes.contains(&it));
-        return Ok(Outcome::Fragments { fragments, has_more: false });
+        return Ok(Outcome::Fragments { fragments, has_more: false, read_bytes });
     };
     let mut indexes = own_fragments.iter_indexes().filter(|it| *it >= first_index);
     let end_index = indexes.nth(max_reply_bytes.div_ceil(fragment_length));
     let selected_indexes = first_index..end_index.unwrap_or(u16::MAX);
     let fragments = own_fragments.select_fragments(|it| selected_indexes.contains(&it));
-    Ok(Outcome::Fragments { fragments, has_more: end_index.is_some() })
+    Ok(Outcome::Fragments { fragments, has_more: end_index.is_some(), read_bytes })
 }
 
 impl FragmentServer {
@@ -192,8 +202,13 @@ impl FragmentServer {
                 lane.charge_peer(peer, byte_count, rate, effects.now);
                 self.computations.push((peer, request, effects.now + self.fetch_timeout));
             }
-            Outcome::Fragments { fragments, has_more } => {
-                lane.charge_peer(peer, fragments.as_bytes().len(), rate, effects.now);
+            Outcome::Fragments { fragments, has_more, read_bytes } => {
+                lane.charge_peer(
+                    peer,
+                    fragments.as_bytes().len().max(read_bytes),
+                    rate,
+                    effects.now,
+                );
                 lane.active_count -= 1;
                 effects.counters.served_bytes += fragments.as_bytes().len() as u64;
                 let reply = FragmentReply { request, fragments, has_more, first_position };
@@ -208,13 +223,16 @@ impl FragmentServer {
             while let Some((peer, request)) = lane.pop_request(scope.effects) {
                 start_reply(scope, peer, request, move |stores, indexes| {
                     let result = read_fragments(stores, request, indexes, max_reply_bytes);
-                    ignore_read_error(result.map_err(Into::into)).unwrap_or_default()
+                    ignore_read_error(result.map_err(Into::into))
+                        .unwrap_or_else(Outcome::build_unknown)
                 });
             }
         }
         self.computations.retain(|&(peer, request, deadline)| {
             let stripe = fetcher.request_stripe(request.position);
-            let is_waiting = stripe.is_none() && !scope.effects.check_deadline(deadline);
+            let is_waiting = stripe.is_none()
+                && !fetcher.is_stripe_lost(request.position)
+                && !scope.effects.check_deadline(deadline);
             if !is_waiting {
                 start_reply(scope, peer, request, move |_, it| {
                     compute_fragments(stripe, request, it)
@@ -234,9 +252,11 @@ fn compute_fragments(
         (1..=MAX_CHUNK_BYTES).contains(&(indexes.len() * compute_fragment_length(it.bytes.len())))
     };
     match stripe.filter(|it| it.seal.generation == request.generation && fits_reply(it)) {
-        Some(it) => {
-            Outcome::Fragments { fragments: encode_stripe(&it.bytes, indexes).1, has_more: false }
-        }
+        Some(it) => Outcome::Fragments {
+            fragments: encode_stripe(&it.bytes, indexes).1,
+            has_more: false,
+            read_bytes: 0,
+        },
         None => Outcome::default(),
     }
 }

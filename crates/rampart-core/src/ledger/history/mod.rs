@@ -6,11 +6,14 @@ mod pruner;
 mod shard_check;
 mod shard_rebuild;
 mod shard_repair;
+mod shard_reports;
+mod shard_survey;
 mod stripe;
 mod stripe_assembly;
 mod stripe_fetcher;
 
 pub use pruner::{DiskUsage, RETAINED_SEGMENT_COUNT, compute_reserve};
+pub use shard_reports::ShardStatus;
 pub use stripe::SealedStripe;
 pub(super) use stripe_fetcher::StripeFetcher;
 
@@ -22,15 +25,17 @@ use super::sealing::{Goal, HistoryStores};
 use super::sync::Sources;
 use super::{LedgerConfig, LedgerOutput};
 use crate::link::PeerDirectory;
-use crate::protocol::{FragmentReply, FragmentRequest};
-use crate::{Context, Timestamp};
+use crate::protocol::{FragmentReply, FragmentRequest, ShardReport};
+use crate::{Context, LinkEvent, Timestamp};
 use fragment_server::{FragmentServer, ServingStep};
 use pruner::{Pruner, PruningStep};
 use rampart_types::api::StorageStatus;
 use rampart_types::{MemberId, Position, ServerIndex};
 use shard_repair::{RepairStep, ShardRepair};
+use shard_reports::ShardReports;
+use shard_survey::{ShardSurvey, SurveyStep};
 use std::{collections::BTreeMap, time::Duration};
-use stripe_fetcher::FetchStep;
+use stripe_fetcher::{FetchStep, OwnReadStep};
 
 /// The wait after a failed read or write of a job.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -40,8 +45,10 @@ const READ_TIMEOUT_COUNT: u32 = 20;
 /// What a job returns to its component.
 pub(super) enum Step {
     Fetch(FetchStep),
+    OwnRead(OwnReadStep),
     Serving(ServingStep),
     Repair(RepairStep),
+    Survey(SurveyStep),
     Pruning(PruningStep),
 }
 
@@ -70,10 +77,14 @@ pub(super) struct History {
     pub fetcher: StripeFetcher,
     server: FragmentServer,
     repair: ShardRepair,
+    survey: ShardSurvey,
+    reports: ShardReports,
+    pub shard_status: ShardStatus,
     pruner: Pruner,
     /// The deadline of each [`super::LedgerInput::ReadStripe`] without a result.
     reads: BTreeMap<Position, Timestamp>,
     read_timeout: Duration,
+    replay_window: u64,
 }
 
 impl History {
@@ -89,9 +100,13 @@ impl History {
             fetcher: StripeFetcher::new(context, config, stores.clone()),
             server: FragmentServer::new(config),
             repair: ShardRepair::new(config, seed),
+            survey: ShardSurvey::default(),
+            reports: ShardReports::default(),
+            shard_status: ShardStatus::default(),
             pruner: Pruner::new(context, config),
             reads: BTreeMap::new(),
             read_timeout: config.request_timeout * READ_TIMEOUT_COUNT,
+            replay_window: context.federation.get_parameters().replay_window,
             stores,
         }
     }
@@ -106,9 +121,15 @@ impl History {
         }
     }
 
-    /// Returns whether the backfill may store another segment.
+    /// Returns whether the backfill may store another segment. A repair of shards that makes progress
+    /// goes first, except for the entries that a retry of a recent event needs.
     pub fn has_room_for_segment(&self) -> bool {
+        let is_repairing = self.repair.lacks_shards() && self.repair.error.is_none();
+        let lacks_recent_entries = |it: &HistoryStores| {
+            it.log.get_first_position() + self.replay_window > it.log.get_log_size()
+        };
         self.pruner.has_room_for_segment()
+            && (!is_repairing || self.stores.as_ref().is_some_and(lacks_recent_entries))
     }
 
     /// Returns whether the file system has more free space than its reserve.
@@ -129,6 +150,14 @@ impl History {
 
     pub fn start_read(&mut self, position: Position, now: Timestamp) {
         self.reads.insert(position, now + self.read_timeout);
+    }
+
+    pub fn handle_link(&mut self, peer: ServerIndex, event: LinkEvent) {
+        self.reports.handle_link(peer, event);
+    }
+
+    pub fn handle_shard_report(&mut self, sender: ServerIndex, report: ShardReport) {
+        self.reports.handle_report(sender, report);
     }
 
     pub fn handle_request(
@@ -160,8 +189,14 @@ impl History {
     ) {
         match *step {
             Step::Fetch(step) => self.fetcher.handle_step(step, joining, sources, effects),
+            Step::OwnRead(step) => self.fetcher.handle_own_read(step),
             Step::Serving(step) => self.server.handle_step(step, effects),
             Step::Repair(step) => self.repair.handle_step(step, joining, sources, effects),
+            Step::Survey(step) => {
+                if self.survey.handle_step(step, effects.now) {
+                    self.repair.start_restoration();
+                }
+            }
             Step::Pruning(step) => self.pruner.handle_step(step, &mut self.repair, effects.now),
         }
     }
@@ -182,9 +217,25 @@ impl History {
             }
             is_pending
         });
-        let (Some(stores), Some(goal)) = (&self.stores, &self.build_goal(log)) else { return };
+        let Some(stores) = &self.stores else { return };
+        let is_pruned = stores.log.get_first_position() > Position(1);
+        let Some(goal) = &self.build_goal(log) else {
+            return self.shard_status.is_awaiting_shards = is_pruned && self.member_id.is_some();
+        };
         let scope = &mut Scope { stores, goal, log, directory, sources, effects };
         self.server.poll(scope, &mut self.fetcher);
+        self.survey.poll(scope);
+        self.repair.update_restoration(scope);
+        let is_member = !goal.get_fragment_indexes().is_empty();
+        let is_surveying = is_member && self.survey.is_pending();
+        let lacks_shards = self.repair.lacks_shards()
+            || (is_pruned && stores.shards.shards.get_revision().is_none());
+        let is_known = lacks_shards || !(is_surveying || joining.is_far_behind());
+        let has_all_entries = !is_pruned && !joining.is_far_behind();
+        let own_report =
+            (is_member && is_known).then_some(ShardReport { lacks_shards, has_all_entries });
+        self.shard_status = self.reports.poll(scope, own_report, self.repair.is_restoring());
+        self.shard_status.is_awaiting_shards |= is_surveying && !self.repair.is_restoring();
         // The link belongs to catch-up first, and a resume may void the seals of an earlier epoch.
         let may_download = !joining.is_far_behind() && !self.pruner.is_disk_full();
         if log.has_reached_epoch() {

@@ -7,13 +7,15 @@ use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
 use std::{collections::BTreeSet, io};
 
 /// One step ends after this many segments, or after the one that reaches this many entry bytes.
-const MAX_SEGMENTS_PER_STEP: usize = 64;
+const MAX_SEGMENTS_PER_STEP: usize = 16;
 const MAX_STEP_BYTES: usize = 4 << 20;
 
 /// The fragment indexes that each shard must and may have. A change starts a new pass.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct ShardTarget {
     pub required_indexes: Vec<u16>,
+    /// The indexes of each assignment from the latest complete one on.
+    pub assigned_indexes: Vec<Vec<u16>>,
     /// The indexes of all assignments from the latest complete one on, or `None` to keep all.
     pub retained_indexes: Option<BTreeSet<u16>>,
     /// The record that this member has yet to submit. Until then a pass reads everything back.
@@ -26,13 +28,16 @@ impl ShardTarget {
         let state = &goal.control_state;
         let find_member = |it: &rampart_types::Configuration| it.find_member(&goal.member_id?);
         let Some(member) = find_member(state.get_configuration()) else { return Self::default() };
-        let retained_indexes = state
+        let assigned_indexes: Vec<_> = state
             .iter_retained_configurations()
-            .filter_map(|it| Some(it.assignment.get_fragment_indexes(find_member(it)?)));
+            .filter_map(|it| Some(it.assignment.get_fragment_indexes(find_member(it)?).to_vec()))
+            .collect();
         let key = &state.get_configuration().members[member.as_usize()].identity_key;
         Self {
             required_indexes: goal.get_fragment_indexes().to_vec(),
-            retained_indexes: is_newest.then(|| retained_indexes.flatten().copied().collect()),
+            retained_indexes: is_newest
+                .then(|| assigned_indexes.iter().flatten().copied().collect()),
+            assigned_indexes,
             holding_record: state.find_missing_holding_record(key),
         }
     }
@@ -51,34 +56,43 @@ impl ShardTarget {
 /// Why a shard must be written again, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ShardDefect {
-    /// It or its table is absent or corrupt, or it lacks a required index.
+    /// It or its table is absent or corrupt, or it has the indexes of no retained assignment.
     Missing,
+    /// It is of an earlier assignment or generation, so nothing has been lost.
+    Outdated,
     /// It has an index that is no longer retained.
     Oversized,
 }
 
-/// Reads the shard's indexes, or with `reads_all` also its table and all its fragments.
+/// Verifies the shard's last stripe against its sealed table, or with `reads_all` every stripe.
 pub(super) fn check_shard(
     stores: &HistoryStores,
     seal: &Seal,
     target: &ShardTarget,
     reads_all: bool,
 ) -> io::Result<Option<ShardDefect>> {
-    let (shards, required_indexes) = (&stores.shards, &target.required_indexes);
-    let indexes = shards.read_indexes(seal.segment_index, seal.generation)?.unwrap_or_default();
-    let mut is_intact = required_indexes.iter().all(|it| indexes.binary_search(it).is_ok());
-    if is_intact && reads_all {
-        let stored = shards.read_sealed_table(seal)?;
-        is_intact =
-            stored.map_or(Ok(false), |it| shards.has_intact_shard(&it, required_indexes))?;
-    }
-    Ok(match is_intact {
-        true => (target.select_indexes(&indexes) != indexes).then_some(ShardDefect::Oversized),
-        false => Some(ShardDefect::Missing),
+    let stored = stores.shards.read_sealed_table(seal)?;
+    let shard = stored.map(|it| stores.shards.open_shard(&it)).transpose()?.flatten();
+    let Some(shard) = shard else { return Ok(Some(ShardDefect::Missing)) };
+    let indexes = shard.get_indexes();
+    let has_indexes = |it: &Vec<u16>| it.iter().all(|index| indexes.binary_search(index).is_ok());
+    let is_complete = has_indexes(&target.required_indexes);
+    let is_intact = target.assigned_indexes.iter().any(has_indexes)
+        && if reads_all && is_complete {
+            shard.verify_shard()?
+        } else {
+            shard.verify_last_stripe()?
+        };
+    Ok(match (is_intact, is_complete) {
+        (false, _) => Some(ShardDefect::Missing),
+        (true, false) => Some(ShardDefect::Outdated),
+        (true, true) => {
+            (target.select_indexes(indexes) != indexes).then_some(ShardDefect::Oversized)
+        }
     })
 }
 
-/// Checks the next sealed segments from `position` on.
+/// Checks the next sealed segments from `position` on. The result is empty while a table is awaited.
 pub(super) fn check_next_shards(
     (context, stores): (&Context, &HistoryStores),
     mut position: Position,
@@ -90,6 +104,13 @@ pub(super) fn check_next_shards(
     while results.len() < max_count.min(MAX_SEGMENTS_PER_STEP)
         && let Some(seal) = stores.log.find_seal(position)
     {
+        // A stored shard can be checked only once its table has been fetched.
+        if position <= stores.log.get_missing_table_size()
+            && stores.shards.read_sealed_table(&seal)?.is_none()
+            && stores.shards.read_indexes(seal.segment_index, seal.generation)?.is_some()
+        {
+            break;
+        }
         results.push((seal, check_shard(stores, &seal, target, reads_all)?));
         position = seal.last_position + 1;
     }

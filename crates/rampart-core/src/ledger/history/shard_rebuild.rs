@@ -16,6 +16,24 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(super) enum RebuildInput {
     Fragments(ServerIndex, FragmentSet),
     Stripe(Arc<SealedStripe>),
+    /// The members have too few fragments to decode it.
+    Lost,
+}
+
+pub(super) enum RebuildProgress {
+    Unfinished(Box<ShardRebuild>),
+    /// The shard is durable.
+    Complete,
+    /// The stripe at this position is lost. The stored shard has the other stripes, or is unchanged.
+    LostStripe(Position),
+}
+
+/// A stripe of the current batch.
+struct Slot {
+    descriptor: StripeDescriptor,
+    fragments: Option<VerifiedFragments>,
+    has_old_fragments: bool,
+    is_lost: bool,
 }
 
 pub(super) struct ShardRebuild {
@@ -23,9 +41,13 @@ pub(super) struct ShardRebuild {
     writer: ShardWriter,
     old_shard: Option<ShardReader>,
     /// The stripes that follow the written ones, with their fragments so far.
-    batch: Vec<(StripeDescriptor, Option<VerifiedFragments>)>,
+    batch: Vec<Slot>,
     /// The first position after `batch`.
     next_position: Position,
+    /// The first lost stripe that has been written.
+    lost_position: Option<Position>,
+    /// Whether a written stripe has fragments that `old_shard` lacks.
+    has_new_stripe: bool,
     /// The peers whose fragments contradict the table, until the repair takes them.
     pub invalid_senders: ServerSet,
 }
@@ -47,6 +69,8 @@ impl ShardRebuild {
             old_shard,
             batch: Vec::new(),
             next_position: seal.first_position,
+            lost_position: None,
+            has_new_stripe: false,
             invalid_senders: ServerSet::EMPTY,
             stored,
         })
@@ -69,38 +93,54 @@ impl ShardRebuild {
 
     /// Returns the stripes of the batch that lack fragments.
     pub fn list_incomplete_stripes(&self) -> Vec<StripeDescriptor> {
-        let stripes = self.batch.iter().filter(|it| !self.has_all_indexes(it.1.as_ref()));
-        stripes.map(|it| it.0).collect()
+        let is_incomplete =
+            |it: &&Slot| !it.is_lost && !self.has_all_indexes(it.fragments.as_ref());
+        self.batch.iter().filter(is_incomplete).map(|it| it.descriptor).collect()
     }
 
     /// Adds `inputs`. If that completes the batch, writes it and reads the next one from this disk.
-    /// Returns `None` once the shard is durable.
     pub fn advance(
         mut self: Box<Self>,
         stores: &HistoryStores,
         policy: &BodyPolicy,
         inputs: Vec<(Position, RebuildInput)>,
-    ) -> io::Result<Option<Box<Self>>> {
+    ) -> io::Result<RebuildProgress> {
         inputs.into_iter().for_each(|(position, input)| self.add_input(position, input));
         if !self.list_incomplete_stripes().is_empty() {
-            return Ok(Some(self));
+            return Ok(RebuildProgress::Unfinished(self));
         }
-        for fragments in std::mem::take(&mut self.batch).into_iter().filter_map(|it| it.1) {
-            let set =
-                fragments.select_fragments(|it| self.get_indexes().binary_search(&it).is_ok());
-            self.writer.append_stripe(&set)?;
+        for slot in std::mem::take(&mut self.batch) {
+            let position = slot.descriptor.get_first_position();
+            match slot.fragments.filter(|_| !slot.is_lost) {
+                Some(fragments) => {
+                    let is_selected = |it| self.get_indexes().binary_search(&it).is_ok();
+                    let set = fragments.select_fragments(is_selected);
+                    self.writer.append_stripe(&set)?;
+                    self.has_new_stripe |= !slot.has_old_fragments;
+                }
+                // These fragments and those of a returning server may still decode the stripe.
+                None if slot.has_old_fragments => return Ok(RebuildProgress::LostStripe(position)),
+                None => {
+                    self.writer.append_lost_stripe(&slot.descriptor.row)?;
+                    self.lost_position.get_or_insert(position);
+                }
+            }
         }
-        if self.next_position > self.stored.seal.last_position {
-            return self.writer.commit_shard().map(|()| None);
+        if self.next_position <= self.stored.seal.last_position {
+            self.read_batch(stores, policy)?;
+            return Ok(RebuildProgress::Unfinished(self));
         }
-        self.read_batch(stores, policy)?;
-        Ok(Some(self))
+        if self.lost_position.is_none() || self.has_new_stripe || self.old_shard.is_none() {
+            self.writer.commit_shard()?;
+        }
+        Ok(self.lost_position.map_or(RebuildProgress::Complete, RebuildProgress::LostStripe))
     }
 
     fn add_input(&mut self, position: Position, input: RebuildInput) {
-        let slot = self.batch.iter_mut().find(|it| it.0.get_first_position() == position);
-        let Some((descriptor, known)) = slot else { return };
+        let slot = self.batch.iter_mut().find(|it| it.descriptor.get_first_position() == position);
+        let Some(Slot { descriptor, fragments: known, is_lost, .. }) = slot else { return };
         let fragments = match input {
+            RebuildInput::Lost => return *is_lost = true,
             RebuildInput::Stripe(it) => {
                 descriptor.compute_fragments(&it.bytes, self.writer.get_indexes())
             }
@@ -130,12 +170,18 @@ impl ShardRebuild {
         let mut old_fragments = old_fragments.into_iter().flatten();
         for stripe in stripes {
             let mut fragments = old_fragments.next().flatten();
+            let has_old_fragments = fragments.is_some();
             if !self.has_all_indexes(fragments.as_ref())
                 && let Some(bytes) = ignore_read_error(stripe.read_local_bytes(stores, policy))
             {
                 fragments = stripe.compute_fragments(&bytes, self.get_indexes()).or(fragments);
             }
-            self.batch.push((stripe, fragments));
+            self.batch.push(Slot {
+                descriptor: stripe,
+                fragments,
+                has_old_fragments,
+                is_lost: false,
+            });
         }
         Ok(())
     }

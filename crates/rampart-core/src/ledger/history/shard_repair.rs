@@ -6,7 +6,7 @@ use super::shard_check::{
     ShardDefect, ShardTarget, check_next_shards, check_shard, check_unsealed_entries,
     has_newest_snapshot,
 };
-use super::shard_rebuild::{RebuildInput, ShardRebuild};
+use super::shard_rebuild::{RebuildInput, RebuildProgress, ShardRebuild};
 use super::{RETRY_DELAY, Scope, Step, StripeFetcher, start_job};
 use crate::ledger::effects::Effects;
 use crate::ledger::joining::Joining;
@@ -23,6 +23,11 @@ use std::{io, sync::Arc, time::Duration};
 /// The longest duration of a pass that reads all shards back, and the longest time between two of them.
 const SCRUB_DURATION: Duration = Duration::from_secs(14 * 86_400);
 const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+/// The request timeouts for which a rebuild waits for its table, and the reads of it in each.
+const TABLE_TIMEOUT_COUNT: u32 = 4;
+const TABLE_READS_PER_TIMEOUT: u32 = 10;
+/// The most request timeouts between two rounds of rebuilds. The pause doubles while stripes stay lost.
+const MAX_ROUND_PAUSE_TIMEOUT_COUNT: u32 = 32;
 
 enum Outcome {
     /// The results of the pass from `checked_size` on.
@@ -33,6 +38,7 @@ enum Outcome {
     MissingTable(Seal),
     Rebuilding(Box<ShardRebuild>),
     Rebuilt(Seal),
+    LostStripe(Seal, Position),
 }
 
 pub(in crate::ledger) struct RepairStep {
@@ -58,6 +64,8 @@ struct Pass {
     has_snapshot: bool,
     /// When entries or a snapshot that were incomplete are read again.
     retry_at: Timestamp,
+    /// When a shard whose table was missing is checked again.
+    next_check_at: Timestamp,
 }
 
 pub(super) struct ShardRepair {
@@ -68,11 +76,21 @@ pub(super) struct ShardRepair {
     /// orders one, so no assignment is later, except for a change that is just taking effect.
     executed_number: Option<ConfigurationNumber>,
     /// The first positions of the segments with each [`ShardDefect`].
-    defects: [BTreeSet<Position>; 2],
+    defects: [BTreeSet<Position>; 3],
+    /// Those with a stripe that the members cannot decode. Their rebuilds are still repeated.
+    lost_positions: BTreeSet<Position>,
+    /// Set from a loss of shards until a pass has found or rebuilt all that the members can decode.
+    is_restoring: bool,
+    /// Whether the pass is next. It alternates with the rebuilds, so that neither waits for the other to end.
+    is_check_due: bool,
+    /// The segment whose rebuild waits for its table, and the end of that wait.
+    awaited_table: Option<(Position, Timestamp)>,
+    round_pause_timeout_count: u32,
     /// The rebuilds continue from this position, so that a lost stripe blocks no other segment.
     next_position: Position,
     next_round_at: Timestamp,
-    /// The segment for which pruning waits.
+    /// The last segment for which pruning has waited, and the same until its rebuild has started.
+    requested_position: Option<Position>,
     urgent_position: Option<Position>,
     replaced_seal_count: usize,
     /// `None` while a job has it.
@@ -93,8 +111,14 @@ impl ShardRepair {
             target_source: None,
             executed_number: None,
             defects: Default::default(),
+            lost_positions: BTreeSet::new(),
+            is_restoring: false,
+            is_check_due: false,
+            awaited_table: None,
+            round_pause_timeout_count: 1,
             next_position: Position(0),
             next_round_at: Timestamp::ZERO,
+            requested_position: None,
             urgent_position: None,
             replaced_seal_count: 0,
             rebuild: None,
@@ -109,7 +133,50 @@ impl ShardRepair {
     }
 
     pub fn count_missing_shards(&self) -> u64 {
-        self.defects[ShardDefect::Missing as usize].len() as u64
+        self.get_missing_sets().iter().map(BTreeSet::len).sum::<usize>() as u64
+    }
+
+    /// Returns the number of missing shards without those that have a lost stripe.
+    pub fn count_repairable_shards(&self) -> u64 {
+        self.count_missing_shards() - self.lost_positions.len() as u64
+    }
+
+    fn get_missing_sets(&self) -> &[BTreeSet<Position>] {
+        &self.defects[..=ShardDefect::Outdated as usize]
+    }
+
+    /// Returns whether a shard is lost or damaged, and the members may be able to restore it.
+    pub fn lacks_shards(&self) -> bool {
+        self.is_restoring
+            || !self.defects[ShardDefect::Missing as usize].is_subset(&self.lost_positions)
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring
+    }
+
+    /// Checks all shards again, because some are lost.
+    pub fn start_restoration(&mut self) {
+        if !std::mem::replace(&mut self.is_restoring, true) {
+            // The new target discards the result of a running step.
+            self.pass.target = Arc::new(ShardTarget::clone(&self.pass.target));
+            (self.pass.checked_size, self.pass.checked_segment_count) = Default::default();
+        }
+    }
+
+    /// A log that starts at a snapshot starts a restoration too, because no shard counts without its table.
+    pub fn update_restoration(&mut self, scope: &Scope) {
+        self.update_target(scope);
+        let (log, is_member) = (&scope.stores.log, !self.pass.target.required_indexes.is_empty());
+        let is_unrestored = || {
+            let next_position = self.pass.checked_size + 1;
+            next_position < log.get_first_position()
+                || log.find_seal(next_position).is_some()
+                || self.count_repairable_shards() > 0
+        };
+        self.is_restoring = is_member
+            && (log.get_missing_table_size() > Position(0)
+                || (self.is_restoring && is_unrestored()));
     }
 
     /// Returns the number of sealed segments whose shards the pass has yet to check.
@@ -131,22 +198,27 @@ impl ShardRepair {
         *has_snapshot
             && self.pass.required_seal.is_none_or(is_recorded)
             && target.holding_record == ShardTarget::new(goal, false).holding_record
-            && self.count_missing_shards() == 0
+            && self.count_repairable_shards() == 0
             && stores.log.get_missing_table_size() == Position(0)
             && stores.log.list_replaced_seals(self.replaced_seal_count).is_empty()
             && *checked_size + 1 >= stores.log.get_first_position()
             && checked_size.max(entry_checked_size) >= required_size
     }
 
-    /// Rebuilds the shard of `seal` before all others.
+    /// Rebuilds the shard of `seal` before all others, but only once, because the attempt may always fail.
     pub fn request_shard(&mut self, seal: &Seal) {
         self.record_defect(seal, Some(ShardDefect::Missing));
-        self.urgent_position = Some(seal.first_position);
+        if self.requested_position.replace(seal.first_position) != self.requested_position {
+            self.urgent_position = self.requested_position;
+        }
     }
 
     fn record_defect(&mut self, seal: &Seal, defect: Option<ShardDefect>) {
         self.defects.iter_mut().for_each(|it| _ = it.remove(&seal.first_position));
         defect.inspect(|it| _ = self.defects[*it as usize].insert(seal.first_position));
+        if !self.is_missing(seal) {
+            self.lost_positions.remove(&seal.first_position);
+        }
     }
 
     pub fn handle_reply(&mut self, sender: ServerIndex, reply: &FragmentReply) {
@@ -169,8 +241,12 @@ impl ShardRepair {
                 return self.record_error(format!("cannot access the shard store: {error}"));
             }
         };
-        let pass = &mut self.pass;
+        let (pass, timeout) = (&mut self.pass, sources.get_request_timeout());
+        let table_pause = timeout / TABLE_READS_PER_TIMEOUT;
         match outcome {
+            Outcome::Checked(results) if results.is_empty() => {
+                pass.next_check_at = effects.now + table_pause
+            }
             Outcome::Checked(results) => {
                 for (seal, defect) in results {
                     // Only a full read can show that a damaged shard has been replaced.
@@ -187,15 +263,22 @@ impl ShardRepair {
             {
                 pass.entry_checked_size = size
             }
-            Outcome::CheckedEntries(_) => {
-                pass.retry_at = effects.now + sources.get_request_timeout()
-            }
+            Outcome::CheckedEntries(_) => pass.retry_at = effects.now + timeout,
             Outcome::CheckedSnapshot(true) => pass.has_snapshot = true,
             Outcome::CheckedSnapshot(false) => {
-                pass.retry_at = effects.now + sources.get_request_timeout();
+                pass.retry_at = effects.now + timeout;
                 joining.request_snapshot_check();
             }
-            Outcome::MissingTable(seal) => joining.request_table(seal),
+            Outcome::MissingTable(seal) => {
+                joining.request_table(seal);
+                self.awaited_table.take_if(|it| it.0 != seal.first_position);
+                let deadline = effects.now + timeout * TABLE_TIMEOUT_COUNT;
+                if effects.now < self.awaited_table.get_or_insert((seal.first_position, deadline)).1
+                {
+                    self.next_position = self.next_position.min(seal.first_position);
+                    self.next_round_at = effects.now + table_pause;
+                }
+            }
             Outcome::Rebuilding(mut rebuild) => {
                 for sender in std::mem::take(&mut rebuild.invalid_senders).iter() {
                     sources.exclude_peer(sender, &"fragments do not have the sealed root", effects);
@@ -204,7 +287,15 @@ impl ShardRepair {
             }
             Outcome::Rebuilt(seal) => {
                 self.record_defect(&seal, None);
-                self.error = None;
+                (self.error, self.round_pause_timeout_count) = (None, 1);
+            }
+            Outcome::LostStripe(seal, position) => {
+                if self.is_missing(&seal) {
+                    self.lost_positions.insert(seal.first_position);
+                }
+                self.record_error(format!(
+                    "the members have too few fragments of the stripe at position {position}"
+                ));
             }
         }
         if self.count_missing_shards() == 0 {
@@ -213,7 +304,7 @@ impl ShardRepair {
     }
 
     fn is_missing(&self, seal: &Seal) -> bool {
-        self.defects[ShardDefect::Missing as usize].contains(&seal.first_position)
+        self.get_missing_sets().iter().any(|it| it.contains(&seal.first_position))
     }
 
     fn record_error(&mut self, error: String) {
@@ -259,7 +350,7 @@ impl ShardRepair {
         let target = ShardTarget::new(scope.goal, is_newest);
         if target != *self.pass.target {
             if target.required_indexes != self.pass.target.required_indexes {
-                self.defects = Default::default();
+                (self.defects, self.lost_positions) = Default::default();
             }
             self.defects[ShardDefect::Oversized as usize].clear();
             let required_size = scope.log.get_head().log_size;
@@ -272,31 +363,48 @@ impl ShardRepair {
         }
     }
 
+    /// It must follow [`Self::update_restoration`].
     pub fn poll(&mut self, scope: &mut Scope, fetcher: &mut StripeFetcher, may_download: bool) {
-        self.update_target(scope);
         if self.pass.target.required_indexes.is_empty()
             || self.has_job
             || !scope.effects.check_deadline(self.retry_at)
         {
             return;
         }
-        let (log, position) = (&scope.stores.log, self.pass.checked_size + 1);
+        let log = &scope.stores.log;
         self.rebuild
             .take_if(|it| log.find_seal(it.stored.seal.first_position) != Some(it.stored.seal));
         if let Some(seal) = log.list_replaced_seals(self.replaced_seal_count).first().copied() {
             self.replaced_seal_count += 1;
-            self.record_defect(&seal, Some(ShardDefect::Missing));
+            self.record_defect(&seal, Some(ShardDefect::Outdated));
             scope.effects.schedule_poll(scope.effects.now);
         } else if self.rebuild.is_some() && may_download {
             self.continue_rebuild(scope, fetcher);
-        } else if self.urgent_position.is_none() && log.find_seal(position).is_some() {
-            self.start_step(scope, move |stores, _, target| {
-                check_next_shards(stores, position, target).map(Outcome::Checked)
-            });
-        } else if !((may_download && self.start_rebuild(scope)) || self.check_handover(scope)) {
+        } else if !((self.is_check_due
+            && self.urgent_position.is_none()
+            && self.start_check(scope))
+            || (may_download && self.start_rebuild(scope))
+            || self.start_check(scope)
+            || self.check_handover(scope))
+        {
             self.urgent_position = None;
             self.start_scrub(scope);
         }
+    }
+
+    /// Continues the pass, and returns whether a step has started.
+    fn start_check(&mut self, scope: &mut Scope) -> bool {
+        let position = self.pass.checked_size + 1;
+        if scope.stores.log.find_seal(position).is_none()
+            || !scope.effects.check_deadline(self.pass.next_check_at)
+        {
+            return false;
+        }
+        self.is_check_due = false;
+        self.start_step(scope, move |stores, _, target| {
+            check_next_shards(stores, position, target).map(Outcome::Checked)
+        });
+        true
     }
 
     /// Returns whether a step has started. A shard that has reappeared, as by an import, is not rebuilt.
@@ -309,15 +417,27 @@ impl ShardRepair {
             let positions =
                 self.defects.iter().filter_map(|it| it.range(self.next_position..).next());
             position = positions.min().copied();
+            if position.is_none()
+                && scope.stores.log.find_seal(self.pass.checked_size + 1).is_some()
+            {
+                // The pass may add further segments to this round.
+                return false;
+            }
             self.next_position = position.map_or(Position(0), |it| it + 1);
             if position.is_none() {
-                self.next_round_at = scope.effects.now + scope.sources.get_request_timeout();
+                self.round_pause_timeout_count = match self.count_repairable_shards() {
+                    0 => MAX_ROUND_PAUSE_TIMEOUT_COUNT.min(2 * self.round_pause_timeout_count),
+                    _ => 1,
+                };
+                let pause = scope.sources.get_request_timeout() * self.round_pause_timeout_count;
+                (self.next_round_at, self.awaited_table) = (scope.effects.now + pause, None);
                 scope.effects.schedule_poll(self.next_round_at);
             }
         }
         let Some(seal) = position.and_then(|it| scope.stores.log.find_seal(it)) else {
             return false;
         };
+        self.is_check_due = true;
         self.download.start_segment(seal, scope);
         self.start_step(scope, move |(_, stores), goal, target| {
             let Some(stored) = stores.shards.read_sealed_table(&seal)? else {
@@ -359,7 +479,8 @@ impl ShardRepair {
         let positions = (pass.checked_size.max(pass.entry_checked_size) + 1, pass.required_size);
         if pass.target.holding_record.is_none()
             || pass.has_snapshot
-            || self.count_missing_shards() > 0
+            || scope.stores.log.find_seal(pass.checked_size + 1).is_some()
+            || self.count_repairable_shards() > 0
             || !scope.effects.check_deadline(pass.retry_at)
         {
             return false;
@@ -397,7 +518,9 @@ fn advance_rebuild(
     inputs: Vec<(Position, RebuildInput)>,
 ) -> io::Result<Outcome> {
     let (seal, policy) = (rebuild.stored.seal, goal.control_state.get_body_policy());
-    Ok(rebuild
-        .advance(stores, &policy, inputs)?
-        .map_or(Outcome::Rebuilt(seal), Outcome::Rebuilding))
+    Ok(match rebuild.advance(stores, &policy, inputs)? {
+        RebuildProgress::Unfinished(rebuild) => Outcome::Rebuilding(rebuild),
+        RebuildProgress::Complete => Outcome::Rebuilt(seal),
+        RebuildProgress::LostStripe(position) => Outcome::LostStripe(seal, position),
+    })
 }

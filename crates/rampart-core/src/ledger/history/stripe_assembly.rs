@@ -1,8 +1,6 @@
 //! Verifies what peers have sent of one stripe, and decodes it. All of this runs in jobs.
 
-use super::stripe::{
-    SealedStripe, StripeDescriptor, encode_entries, merge_fragments, read_own_fragments,
-};
+use super::stripe::{SealedStripe, StripeDescriptor, encode_entries, merge_fragments};
 use crate::Context;
 use crate::ledger::log::ignore_read_error;
 use crate::ledger::sealing::HistoryStores;
@@ -39,7 +37,7 @@ impl StripeAssembly {
         self.stripe.as_ref().is_some_and(|it| it.is_canonical)
     }
 
-    /// Takes the table, the entries and the fragments of this disk. What cannot be read comes from peers.
+    /// Takes the table and the entries of this disk. What cannot be read comes from peers.
     pub fn read_local_data(
         &mut self,
         (context, stores): (&Context, &HistoryStores),
@@ -52,12 +50,12 @@ impl StripeAssembly {
         let bytes = ignore_read_error(descriptor.read_local_bytes(stores, policy));
         let stripe = bytes.and_then(|it| descriptor.verify_stripe(context, it));
         if let Some(stripe) = stripe.filter(|it| it.is_canonical) {
-            return self.stripe = Some(stripe.into());
+            self.stripe = Some(stripe.into());
         }
-        let fragments = read_own_fragments(stores, &stored, descriptor.row_index);
-        if let Some(fragments) = ignore_read_error(fragments.map_err(Into::into)).flatten() {
-            merge_fragments(&mut self.fragments, fragments);
-        }
+    }
+
+    pub fn add_own_fragments(&mut self, fragments: VerifiedFragments) {
+        merge_fragments(&mut self.fragments, fragments);
     }
 
     /// Verifies `contributions`, and decodes the stripe if it has enough fragments.

@@ -1,12 +1,13 @@
 //! Gets a sealed stripe from this disk, from one peer that stores its entries, or from the fragments
 //! of many (H4).
 
-use super::stripe::SealedStripe;
+use super::stripe::{SealedStripe, read_own_fragments};
 use super::stripe_assembly::{Contribution, StripeAssembly};
 use super::{Scope, Step, start_job};
 use crate::ledger::LedgerConfig;
 use crate::ledger::effects::Effects;
 use crate::ledger::joining::Joining;
+use crate::ledger::log::ignore_read_error;
 use crate::ledger::sealing::HistoryStores;
 use crate::ledger::sync::{EntryReply, PeerPoll, Sources};
 use crate::link::Backoff;
@@ -15,16 +16,37 @@ use crate::protocol::{
     MIN_FULL_REPLY_BYTES,
 };
 use crate::{Context, Timestamp};
+use rampart_types::fragments::VerifiedFragments;
 use rampart_types::{
-    DECODING_FRAGMENT_COUNT, Entry, FederationId, Position, Seal, ServerIndex, ServerSet,
+    DECODING_FRAGMENT_COUNT, Entry, FederationId, MemberId, Position, Seal, ServerIndex, ServerSet,
 };
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 
 /// The request timeouts for which a peer is not asked for entries after it has failed to send them.
 const ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT: u32 = 60;
 /// The request timeouts that a mirror waits for an upstream server, which may have to decode the stripe.
 const UPSTREAM_TIMEOUT_COUNT: u32 = 5;
+/// The limit on the jobs that read this server's shards. A silent store blocks their threads.
+const MAX_OWN_READ_COUNT: usize = 2;
+/// The peers are asked once such a read has taken this share of a request timeout.
+const OWN_READ_TIMEOUT_DIVISOR: u32 = 4;
+
+/// The read of a stripe's fragments from this server's shard.
+enum OwnRead {
+    Due,
+    Started,
+    Failed,
+    /// It has the fragments until a job takes them.
+    Complete(Option<VerifiedFragments>),
+}
+
+pub(in crate::ledger) struct OwnReadStep {
+    seal: Seal,
+    position: Position,
+    result: OwnRead,
+}
 
 /// The download of a whole stripe from one peer.
 struct EntryDownload {
@@ -41,6 +63,9 @@ struct Fetch {
     /// `None` while a job has it.
     assembly: Option<Box<StripeAssembly>>,
     contributions: Vec<(ServerIndex, Contribution)>,
+    own_read: OwnRead,
+    /// Until then the peers are not asked while `own_read` is unfinished.
+    own_read_deadline: Option<Timestamp>,
     result: Option<Arc<SealedStripe>>,
     /// When the next pass starts, between two of them.
     next_pass_at: Option<Timestamp>,
@@ -52,6 +77,13 @@ struct Fetch {
     requests: BTreeMap<ServerIndex, (FragmentRequest, Option<Timestamp>)>,
     /// Each wave of timeouts doubles the peers that are asked for the missing fragments.
     redundancy: usize,
+    /// The peers that have sent all their fragments.
+    exhausted_peers: ServerSet,
+    /// The peers that have stated that they store the entries, and those that have sent all that they have.
+    entry_holders: ServerSet,
+    entry_senders: ServerSet,
+    /// Whether the last pass has shown that the members cannot decode the stripe.
+    is_lost: bool,
 }
 
 pub(in crate::ledger) struct FetchStep {
@@ -79,6 +111,7 @@ pub(in crate::ledger) struct StripeFetcher {
     is_mirror: bool,
     /// By the stripe's first position.
     fetches: BTreeMap<Position, Fetch>,
+    own_read_count: usize,
     hints: PeerHints,
 }
 
@@ -95,6 +128,7 @@ impl StripeFetcher {
             request_timeout: config.request_timeout,
             is_mirror: config.upstream_count.is_some(),
             fetches: BTreeMap::new(),
+            own_read_count: 0,
             hints: PeerHints::default(),
         }
     }
@@ -110,6 +144,12 @@ impl StripeFetcher {
         }
         fetch.is_needed = true;
         fetch.result.clone().filter(|it| it.seal == seal)
+    }
+
+    /// Returns whether the requested stripe that starts at `position` could not be decoded even if
+    /// every member or leaving server that has not answered had its shard.
+    pub(super) fn is_stripe_lost(&self, position: Position) -> bool {
+        self.fetches.get(&position).is_some_and(|it| it.is_lost)
     }
 
     /// Takes `reply` if a fetch has requested it.
@@ -133,6 +173,7 @@ impl StripeFetcher {
         };
         let received_end = first_position + download.entries.len() as u64;
         if received_end > reply.range.last {
+            fetch.entry_senders.insert(reply.sender);
             return fetch
                 .contributions
                 .push((reply.sender, Contribution::Entries(download.entries)));
@@ -142,6 +183,7 @@ impl StripeFetcher {
             download.poll.send_request(reply.sender, positions, effects);
             return fetch.download = Some(download);
         }
+        fetch.entry_senders.insert(reply.sender);
         let pause = self.request_timeout * ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT;
         self.hints.paused_until.insert(reply.sender, effects.now + pause);
     }
@@ -160,6 +202,9 @@ impl StripeFetcher {
         }
         fetch.requests.remove(&sender);
         self.hints.first_positions.insert(sender, first_position);
+        fetch.exhausted_peers |= ServerSet::from_iter((!has_more).then_some(sender));
+        let has_entries = first_position <= request.position;
+        fetch.entry_holders |= ServerSet::from_iter(has_entries.then_some(sender));
         let Some(&last_index) = fragments.get_indexes().last() else {
             self.hints.failed_peers.insert(sender);
             return;
@@ -199,11 +244,44 @@ impl StripeFetcher {
         fetch.assembly = Some(assembly);
     }
 
+    pub(super) fn handle_own_read(&mut self, OwnReadStep { seal, position, result }: OwnReadStep) {
+        self.own_read_count -= 1;
+        if let Some(fetch) = self.fetches.get_mut(&position).filter(|it| it.seal == seal) {
+            fetch.own_read = result;
+        }
+    }
+
+    /// Starts the read of this server's fragments if it is due. Returns whether the peers are asked later.
+    fn read_own_shard(&mut self, position: Position, fetch: &mut Fetch, scope: &mut Scope) -> bool {
+        let descriptor = fetch.assembly.as_ref().and_then(|it| it.descriptor);
+        let Some(descriptor) = descriptor.filter(|_| !self.is_mirror) else { return false };
+        if matches!(fetch.own_read, OwnRead::Due) && self.own_read_count < MAX_OWN_READ_COUNT {
+            (fetch.own_read, self.own_read_count) = (OwnRead::Started, self.own_read_count + 1);
+            let seal = fetch.seal;
+            start_job(scope.stores, scope.effects, move |_, stores| {
+                let fragments = stores.shards.read_sealed_table(&seal).and_then(|stored| {
+                    stored
+                        .map(|it| read_own_fragments(stores, &it, descriptor.row_index))
+                        .transpose()
+                });
+                let fragments = ignore_read_error(fragments.map_err(Into::into)).flatten();
+                let result = fragments.map_or(OwnRead::Failed, OwnRead::Complete);
+                Step::OwnRead(OwnReadStep { seal, position, result })
+            });
+        }
+        let deadline = scope.effects.now + self.request_timeout / OWN_READ_TIMEOUT_DIVISOR;
+        matches!(fetch.own_read, OwnRead::Due | OwnRead::Started)
+            && !scope.effects.check_deadline(*fetch.own_read_deadline.get_or_insert(deadline))
+    }
+
     pub(super) fn poll(&mut self, scope: &mut Scope) {
         let mut fetches = std::mem::take(&mut self.fetches);
         fetches.retain(|_, it| std::mem::take(&mut it.is_needed) || it.assembly.is_none());
         for (position, fetch) in &mut fetches {
-            if fetch.result.is_none() && !fetch.start_due_job(*position, scope) {
+            if fetch.result.is_none()
+                && !fetch.start_due_job(*position, scope)
+                && !self.read_own_shard(*position, fetch, scope)
+            {
                 self.ask_peers(*position, fetch, scope);
             }
         }
@@ -236,6 +314,9 @@ impl StripeFetcher {
         if !self.download_entries(position, fetch, scope)
             && (self.is_mirror || !self.request_fragments(position, fetch, missing_count, scope))
         {
+            fetch.is_lost = matches!(fetch.own_read, OwnRead::Complete(_))
+                && count_silent_fragments(fetch.exhausted_peers, scope) < missing_count
+                && (fetch.entry_holders - fetch.entry_senders).is_empty();
             fetch.end_pass(self.request_timeout, scope.effects.now);
             fetch.next_pass_at.inspect(|time| scope.effects.schedule_poll(*time));
         }
@@ -324,6 +405,20 @@ impl StripeFetcher {
     }
 }
 
+/// Returns the number of fragment indexes that the retained assignments give to other servers than
+/// this one and `exhausted_peers`.
+fn count_silent_fragments(exhausted_peers: ServerSet, scope: &Scope) -> usize {
+    let is_silent = |id: MemberId| {
+        Some(id) != scope.goal.member_id
+            && scope.directory.find_by_id(&id).is_none_or(|it| !exhausted_peers.contains(it))
+    };
+    let indexes = scope.goal.control_state.iter_retained_configurations().flat_map(|it| {
+        let members = it.iter_members().filter(|(_, member)| is_silent(member.id));
+        members.flat_map(|(index, _)| it.assignment.get_fragment_indexes(index))
+    });
+    BTreeSet::from_iter(indexes).len()
+}
+
 impl Fetch {
     fn new(seal: Seal) -> Self {
         Self {
@@ -331,6 +426,8 @@ impl Fetch {
             is_needed: true,
             assembly: Some(Box::default()),
             contributions: Vec::new(),
+            own_read: OwnRead::Due,
+            own_read_deadline: None,
             result: None,
             next_pass_at: Some(Timestamp::ZERO),
             backoff: Backoff::default(),
@@ -339,6 +436,10 @@ impl Fetch {
             download: None,
             requests: BTreeMap::new(),
             redundancy: 1,
+            exhausted_peers: ServerSet::EMPTY,
+            entry_holders: ServerSet::EMPTY,
+            entry_senders: ServerSet::EMPTY,
+            is_lost: false,
         }
     }
 
@@ -367,7 +468,14 @@ impl Fetch {
         }
         let is_new_pass =
             self.next_pass_at.take_if(|it| scope.effects.check_deadline(*it)).is_some();
-        let has_work = is_new_pass || !self.contributions.is_empty();
+        let own_fragments = match &mut self.own_read {
+            OwnRead::Complete(fragments) => fragments.take(),
+            _ => None,
+        };
+        if is_new_pass && matches!(self.own_read, OwnRead::Failed) {
+            self.own_read = OwnRead::Due;
+        }
+        let has_work = is_new_pass || own_fragments.is_some() || !self.contributions.is_empty();
         let Some(mut assembly) = self.assembly.take_if(|_| has_work) else { return false };
         let (seal, contributions) = (self.seal, std::mem::take(&mut self.contributions));
         let state = scope.goal.control_state.clone();
@@ -376,6 +484,7 @@ impl Fetch {
             if is_new_pass {
                 assembly.read_local_data((context, stores), &policy, (seal, position));
             }
+            own_fragments.into_iter().for_each(|it| assembly.add_own_fragments(it));
             assembly.add_contributions(context, &policy, contributions);
             Step::Fetch(FetchStep { position, assembly })
         });

@@ -13,7 +13,6 @@ use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use rampart_core::Timestamp;
 use rampart_core::ledger::CertifiedBlock;
-use rampart_types::api::ServerState;
 use rampart_types::{
     CommitIndex, Day, Entry, EntryContent, Event, EventId, MAX_EVENT_BYTES, Position,
 };
@@ -202,7 +201,7 @@ pub(in crate::api) async fn measure_log(
         }
         counted_position = checkpoint.log_size;
         let mut write_job = None;
-        if handle.get_label().state == ServerState::Current {
+        if handle.is_log_current() {
             let now = *current_at.insert(read_clock());
             if now >= next_write_at
                 && (written_position < counted_position

@@ -141,7 +141,7 @@ impl ShardMover {
             let mut state = self.shared.state.lock();
             if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == marker) {
                 *remote = listed;
-                state.revision += 1;
+                self.shared.advance_revision(&mut state);
             }
             Ok(())
         })
@@ -150,7 +150,7 @@ impl ShardMover {
     fn update_remotes(&self, update: impl FnOnce(&mut Vec<Remote>)) -> io::Result<()> {
         let mut state = self.shared.state.lock();
         update(&mut state.remotes);
-        state.revision += 1;
+        self.shared.advance_revision(&mut state);
         let rows: Vec<_> = state.remotes.iter().map(|it| (it.url.as_str(), &it.marker)).collect();
         write_sealed_file(&*self.shared.disk, RECORD_FILE_NAME, &rows)
     }

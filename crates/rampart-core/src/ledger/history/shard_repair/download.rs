@@ -26,7 +26,7 @@ pub(super) enum DownloadProgress {
     Waiting,
     /// The rebuild can take a step with these.
     Received(Vec<(Position, RebuildInput)>),
-    /// No source has supplied the stripe that starts at this position.
+    /// No source has supplied the stripe that starts at this position, but one may have it.
     Failed(Position),
 }
 
@@ -123,9 +123,10 @@ impl BatchDownload {
         let is_overdue = scope.effects.check_deadline(attempt.deadline);
         if attempt.peer.is_none() {
             attempt.open_requests.retain(|request| {
-                let stripe = fetcher.request_stripe(request.position);
-                let input = stripe.map(|it| (request.position, RebuildInput::Stripe(it)));
-                input.map(|it| attempt.inputs.push(it)).is_none()
+                let stripe = fetcher.request_stripe(request.position).map(RebuildInput::Stripe);
+                let is_lost = fetcher.is_stripe_lost(request.position);
+                let input = stripe.or(is_lost.then_some(RebuildInput::Lost));
+                input.map(|it| attempt.inputs.push((request.position, it))).is_none()
             });
         }
         let is_reachable = attempt.peer.is_none_or(|it| scope.sources.get_reachable().contains(it));
