@@ -24,8 +24,12 @@ The first regression test still passed because it runs only the ledgers, on link
 **Fix.** A. It rests on a recorded fact, and also protects one slow author among fast peers. B would let a slow member of a large federation wait seconds before it asks for a withheld batch.
 C would let `f` liars that pause their batches go before honest repairs.
 
-**Tests.** `slow_uplinks::a_returning_server_catches_up_while_large_posts_fill_the_uplinks`, whose server was 160 entries behind without the fix, and `a_spare_request_for_a_batch_that_is_queued_for_its_sender_is_dropped`.
+A alone made the seeded recovery test of K27 fail, with 14.2 s against its limit of 14 s and 13.7 s before. There the copies wait in a router's queue, which A does not see.
+So the author also drops the first spare request for each of the last 16 batches that it has written to that link. Twelve seeds of that test end their refusals after a mean of 13.0 s without a change,
+13.1 s with A, and 12.8 s with both rules, and after at most 16.7, 16.7 and 15.5 s. The means differ by less than the seeds do.
 
-**Cost.** One more BLAKE3 hash of each own batch, and 16 bytes for each queued message.
+**Tests.** `slow_uplinks::a_returning_server_catches_up_while_large_posts_fill_the_uplinks`, whose server was 160 entries behind without the fix, and `a_spare_request_for_a_batch_that_is_in_transit_to_its_sender_is_dropped`.
+
+**Cost.** One more BLAKE3 hash of each own batch, and 16 bytes for each queued message. A peer that has discarded a delivered batch gets it eight rounds later, unless a quorum acknowledges it first.
 
 **Left.** In this case 40 to 65 kB/s are forwards, of which a third to two thirds are refused, because all servers are equally busy.

@@ -22,7 +22,8 @@ impl<P: Clone> UplinkScheduler<P> {
         // A second copy would delay the next batches, and so cause further requests.
         if let Some(ConsensusMessage::BatchRequest { header, is_urgent: false }) =
             request.get_consensus_message()
-            && self.peers[peer.as_usize()].lanes[Lane::OwnBatch as usize].has_batch(header)
+            && self.peers[peer.as_usize()].lanes[Lane::OwnBatch as usize]
+                .take_transit_record(header)
         {
             return None;
         }

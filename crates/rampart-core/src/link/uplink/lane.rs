@@ -10,6 +10,8 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = u16::MAX as usize;
 const MESSAGE_OVERHEAD_BYTES: usize = 96;
 /// The capacity that an empty queue keeps allocated.
 const RETAINED_MESSAGE_COUNT: usize = 4;
+/// The rounds of batches that a link is assumed to hold at most, in its buffers and in flight.
+const MAX_SENT_BATCH_COUNT: usize = 16;
 
 /// An ordered stream within a link. Messages of different lanes overtake each other, also midway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,20 +80,31 @@ pub(super) struct LaneQueue<P> {
     /// The bytes of the first message that have been sent.
     sent_bytes: usize,
     occupied_bytes: usize,
+    /// The keys of the last batches that have been sent, and not requested since.
+    sent_batch_keys: VecDeque<u64>,
 }
 
 impl<P: Clone> LaneQueue<P> {
     pub fn new() -> Self {
-        Self { messages: VecDeque::new(), sent_bytes: 0, occupied_bytes: 0 }
+        Self {
+            messages: VecDeque::new(),
+            sent_bytes: 0,
+            occupied_bytes: 0,
+            sent_batch_keys: VecDeque::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
     }
 
-    /// Returns whether the batch `header` is unsent, or partly sent.
-    pub fn has_batch(&self, header: &BatchHeader) -> bool {
-        self.messages.iter().any(|it| it.batch_key == Some(build_batch_key(header)))
+    /// Returns whether the batch `header` is queued, or is sent and probably still on the link. The
+    /// latter holds only once, because the peer may have discarded the batch.
+    pub fn take_transit_record(&mut self, header: &BatchHeader) -> bool {
+        let key = build_batch_key(header);
+        let index = self.sent_batch_keys.iter().position(|it| *it == key);
+        index.and_then(|index| self.sent_batch_keys.remove(index)).is_some()
+            || self.messages.iter().any(|it| it.batch_key == Some(key))
     }
 
     /// Appends `message` after dropping the oldest messages above `max_bytes`, and returns their
@@ -123,6 +136,10 @@ impl<P: Clone> LaneQueue<P> {
                 return segments.push(Segment { message, range: range.start..self.sent_bytes });
             }
             self.occupied_bytes -= message.byte_count + MESSAGE_OVERHEAD_BYTES;
+            self.sent_batch_keys.extend(message.batch_key);
+            if self.sent_batch_keys.len() > MAX_SENT_BATCH_COUNT {
+                self.sent_batch_keys.pop_front();
+            }
             max_bytes = max_bytes.saturating_sub(range.len());
             segments.push(Segment { message, range });
         }

@@ -573,15 +573,15 @@ fn the_vertices_of_the_longest_granted_rounds_stay_within_any_valid_uplink() {
 }
 
 #[test]
-fn a_spare_request_for_a_batch_that_is_queued_for_its_sender_is_dropped() {
+fn a_spare_request_for_a_batch_that_is_in_transit_to_its_sender_is_dropped() {
     let [queued, other] = [1, 2].map(|byte| bytes::Bytes::from(vec![byte; 10_000]));
     let batch =
         Message::Consensus(ConsensusMessage::Batch(crate::protocol::Payload(queued.clone())));
     for (bytes, is_urgent, is_sent, expected_count) in [
         (&queued, false, false, 0),
-        (&queued, true, false, 1),
+        (&queued, true, false, 2),
         (&queued, false, true, 1),
-        (&other, false, false, 1),
+        (&other, false, false, 2),
     ] {
         let mut driver = Driver { are_machines_paused: true, ..Driver::new() };
         let messages = [OutgoingMessage::new(&batch, TrafficClass::OwnBatch, (), 10_000)];
@@ -590,8 +590,13 @@ fn a_spare_request_for_a_batch_that_is_queued_for_its_sender_is_dropped() {
         let header = rampart_types::BatchHeader::compute(bytes);
         let request = Message::Consensus(ConsensusMessage::BatchRequest { header, is_urgent });
         let class = request.get_reply_class().unwrap();
-        driver.scheduler.push_request(ServerIndex(1), class, request, 40);
-        driver.run_for(Duration::from_secs(1));
+        for _ in 0..2 {
+            driver.scheduler.push_request(ServerIndex(1), class, request.clone(), 40);
+        }
+        for _ in 0..2 {
+            driver.run_for(Duration::from_secs(1));
+            driver.scheduler.complete_answer(ServerIndex(1));
+        }
         assert_eq!(driver.answer_count, expected_count, "urgent {is_urgent}, sent {is_sent}");
     }
 }
