@@ -129,7 +129,13 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
         address: handle.get_config().public_address.as_ref().map(ToString::to_string),
         highest_version: MAX_PROTOCOL_VERSION,
     };
-    let announcement = state.find_missing_announcement(&member.identity_key, &announcement);
+    // The version alone matters only for a vote, so it does not take a new log's first positions.
+    let is_due = announcement.address.is_some()
+        || handle.get_label().day > rampart_types::Day(0)
+        || !state.get_proposals().is_empty()
+        || state.get_announcement(&member.identity_key).is_some();
+    let announcement =
+        state.find_missing_announcement(&member.identity_key, &announcement).filter(|_| is_due);
     let sealing = handle.get_ledger_status().sealing.clone();
     let seals = sealing
         .iter_attested_seals()

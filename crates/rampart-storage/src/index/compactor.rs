@@ -13,10 +13,13 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 const FLUSHED_ENTRIES_PER_MERGED_BUCKET: u64 = 16;
 /// A merge inside the replay window may cover the window divided by this number.
 const MERGES_PER_REPLAY_WINDOW: u64 = 4;
-/// Above this multiple of `merge_fan_in` runs, merges precede rebuilds.
+/// Above this multiple of `merge_fan_in` runs, merges precede rebuilds, and ignore levels and
+/// [`MAX_SEGMENTS_PER_RUN`]. Such a merge covers at most the index divided by this.
 const MAX_RUNS_PER_FAN_IN: usize = 12;
 /// The limit on the segments that a merged run overlaps, so that it can be deleted soon after them.
 const MAX_SEGMENTS_PER_RUN: usize = 64;
+/// The key of the merge that lowers the number of runs. All others precede it.
+const SURPLUS_MERGE_KEY: u8 = u8::MAX;
 
 /// The effect of a step.
 #[derive(PartialEq, Eq)]
@@ -192,7 +195,11 @@ impl IndexCompactor {
 
     /// Returns whether merges must precede rebuilds, because each run holds a descriptor.
     pub fn has_many_runs(&self) -> bool {
-        self.index.get_runs().len() > MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in
+        self.index.get_runs().len() > self.get_max_run_count()
+    }
+
+    fn get_max_run_count(&self) -> usize {
+        MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in
     }
 
     /// Starts the merges that are due, and advances that of the lowest level.
@@ -200,7 +207,36 @@ impl IndexCompactor {
         for inputs in self.index.get_runs().windows(self.config.merge_fan_in.max(2)) {
             self.start_merge(inputs, log_size, replay_window)?;
         }
+        if self.has_many_runs() && self.merges.is_empty() {
+            self.start_surplus_merge(log_size - replay_window)?;
+        }
         self.advance_merge()
+    }
+
+    /// Starts a merge of the adjacent runs with the fewest records, among those before `end_position`.
+    fn start_surplus_merge(&mut self, end_position: Position) -> io::Result<()> {
+        let runs = self.index.get_runs();
+        let runs = &runs[..runs.partition_point(|it| it.descriptor.last_position < end_position)];
+        let windows = runs.windows(self.config.merge_fan_in.max(2));
+        // Runs in the replay window cannot be merged, so they must not cause merges of all others.
+        let inputs = windows
+            .filter(|it| {
+                runs.len() > self.get_max_run_count() / 2 && !it.iter().any(|run| run.is_damaged())
+            })
+            .min_by_key(|inputs| count_records(inputs));
+        let Some(inputs) = inputs else { return Ok(()) };
+        let level = inputs.iter().map(|run| run.descriptor.level).fold(1, u8::max);
+        self.insert_merge(SURPLUS_MERGE_KEY, level, inputs)
+    }
+
+    fn insert_merge(&mut self, key: u8, level: u8, inputs: &[Arc<Run>]) -> io::Result<()> {
+        let digests = inputs.iter().map(|run| run.descriptor.content_digest);
+        let contents = (count_records(inputs), digests.fold(0, u64::wrapping_add));
+        let [first, last] = [0, inputs.len() - 1].map(|index| inputs[index].descriptor);
+        let output =
+            self.create_writer(level, contents, first.first_position..=last.last_position)?;
+        self.merges.insert(key, Merge { inputs: inputs.to_vec(), output });
+        Ok(())
     }
 
     /// Starts a merge of a prefix of `runs` if it is due, and their level has none.
@@ -211,7 +247,12 @@ impl IndexCompactor {
         replay_window: u64,
     ) -> io::Result<()> {
         let RunDescriptor { level, first_position, .. } = runs[0].descriptor;
+        let is_merging = |run: &Arc<Run>| {
+            let merge = self.merges.get(&SURPLUS_MERGE_KEY);
+            merge.is_some_and(|merge| merge.inputs.iter().any(|input| Arc::ptr_eq(input, run)))
+        };
         if self.merges.contains_key(&level)
+            || runs.iter().any(is_merging)
             || runs.iter().any(|run| run.descriptor.level != level || run.is_damaged())
         {
             return Ok(());
@@ -222,17 +263,13 @@ impl IndexCompactor {
         })];
         let [_, .., last_run] = inputs else { return Ok(()) };
         let last_position = last_run.descriptor.last_position;
-        let record_count = inputs.iter().map(|run| run.descriptor.record_count).sum();
         // Submissions probe the runs inside the replay window. Keeping those runs small keeps the
         // buckets that they touch from growing with the log.
         let is_too_large = level > 0
             && last_position >= log_size - replay_window
-            && record_count > replay_window / MERGES_PER_REPLAY_WINDOW;
+            && count_records(inputs) > replay_window / MERGES_PER_REPLAY_WINDOW;
         if !is_too_large {
-            let digests = inputs.iter().map(|run| run.descriptor.content_digest);
-            let contents = (record_count, digests.fold(0, u64::wrapping_add));
-            let output = self.create_writer(level + 1, contents, first_position..=last_position)?;
-            self.merges.insert(level, Merge { inputs: inputs.to_vec(), output });
+            self.insert_merge(level, level + 1, inputs)?;
         }
         Ok(())
     }
@@ -259,6 +296,10 @@ impl IndexCompactor {
         }
         Ok(Progress::Advanced)
     }
+}
+
+fn count_records(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.descriptor.record_count).sum()
 }
 
 impl Merge {

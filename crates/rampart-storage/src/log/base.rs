@@ -56,15 +56,17 @@ impl Log {
         })
     }
 
-    /// Returns the oldest intact snapshot that stored entries follow, if the log has lacked a prefix.
+    /// Returns the oldest intact snapshot that stored entries follow, if the log has lacked a prefix
+    /// or cannot be replayed from position 1.
     pub(super) fn prepare_stored_base(
         &self,
         files: &BTreeMap<String, u64>,
     ) -> io::Result<Option<LogBase>> {
-        if !files.contains_key(BASE_FILE_NAME) {
-            return Ok(None);
-        }
-        let min_size: Position = read_sealed_file(&*self.disk, BASE_FILE_NAME)?.unwrap_or_default();
+        let min_size = match files.contains_key(BASE_FILE_NAME) {
+            true => Some(read_sealed_file(&*self.disk, BASE_FILE_NAME)?.unwrap_or_default()),
+            false => self.find_uncertified_end(files)?,
+        };
+        let Some(min_size) = min_size else { return Ok(None) };
         let (snapshots, first_positions) =
             (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
         for index in snapshots.list_snapshots()? {
@@ -82,6 +84,24 @@ impl Log {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the end of the last segments that have no certificate and exceed `flush_bytes`
+    /// together, as those decoded from shards do. A replay would hold them in memory as one block.
+    fn find_uncertified_end(&self, files: &BTreeMap<String, u64>) -> io::Result<Option<Position>> {
+        let first_positions = Vec::from_iter(crate::segment::list_stored_segments(files));
+        let (mut byte_count, mut end) = (0, None);
+        for pair in first_positions.windows(2) {
+            let segment = self.segments.open_segment(pair[0])?;
+            byte_count = match segment.select_states(<[_]>::is_empty)? {
+                true => byte_count + segment.get_file_length(),
+                false => 0,
+            };
+            if byte_count > self.config.flush_bytes {
+                end = Some(pair[1] - 1);
+            }
+        }
+        Ok(end)
     }
 
     /// Makes all components continue after `base`, durably, and returns the tip without a head. The

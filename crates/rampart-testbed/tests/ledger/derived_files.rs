@@ -149,3 +149,20 @@ fn a_server_without_a_control_state_fetches_a_snapshot() {
 fn a_server_recovers_from_the_loss_of_all_derived_files() {
     check_all_stages(&DERIVED_PREFIXES, Damage::Deletion);
 }
+
+/// Its old segments have no certificates, so a replay from position 1 would read them as one block.
+#[test]
+fn an_archive_with_decoded_segments_replays_from_a_snapshot_and_attaches_them_again() {
+    let (mut federation, entries) = crate::pruning::prune_history(4);
+    federation.network.servers[3].config.disk_limit =
+        Some(rampart_types::api::DiskLimit::Unlimited);
+    federation.replace_disk(3);
+    let has_whole_log =
+        |it: &crate::network::Network| it.get_process(3).log.get_first_position().0 == 1;
+    federation.network.run_until(has_whole_log);
+    federation.network.servers[3].disk.remove_file("index-manifest").unwrap();
+    federation.network.restart(3);
+    assert!(federation.get_log(3).get_first_position().0 > 500);
+    federation.network.run_until(has_whole_log);
+    assert_eq!(federation.read_log(3), entries);
+}

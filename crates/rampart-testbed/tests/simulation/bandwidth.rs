@@ -164,13 +164,13 @@ fn commits_take_under_5_seconds_when_all_liars_equivocate_while_honest_servers_c
 
 /// The authors' rates total 2,800 events/s, and the links carry at most 3,700. A burst has 4,360.
 #[test]
-#[should_panic(expected = "known issue X10")]
 fn bursts_above_the_link_capacity_cause_no_refusal() {
-    assert_known_refusals(
-        "X10",
-        "--rate 2400 --burst-factor 2 --seconds 20 --round-payload-bytes 256000",
-        50,
-    );
+    for report in
+        run_seeds("--rate 2400 --burst-factor 2 --seconds 20 --round-payload-bytes 256000")
+    {
+        assert_refused_percent(&report, 0);
+        assert!(report.worst_server_p99 < MAX_LATENCY, "{report:?}");
+    }
 }
 
 /// The authors' rates total 2,200 events/s. The mean load is 83% of that, and a burst 151%.

@@ -76,3 +76,26 @@ fn truncation_of_open_runs_raises_no_signal_and_heals() {
     }
     heal_log(&model, &mut storage);
 }
+
+#[test]
+fn the_number_of_runs_does_not_grow_with_the_number_of_segments() {
+    let mut genesis = build_federation(REPLAY_WINDOW).genesis;
+    genesis.parameters.insert("segment_bytes".into(), rampart_types::ParameterValue::Integer(1024));
+    let (disk, federation) = (create_disk(), rampart_types::Federation::new(genesis).unwrap());
+    let (shared_disk, config) = (Arc::new(disk.clone()), StorageConfig::small());
+    let mut storage =
+        open_storage(shared_disk, &federation, AccountFile::default(), &SECRET, 0, config).unwrap();
+    let (mut generator, mut entries) = (BlockGenerator::new(&federation, 54), Vec::new());
+    for _ in 0..1400 {
+        let (store, block) = (&mut storage.log_store, generator.generate_block(32));
+        store.append(&block).and(store.sync()).unwrap();
+        entries.push(block.entries[0].clone());
+        while storage.maintenance.run_step().unwrap() {}
+    }
+    assert!(list_files(&disk, "entries-").len() > 64 * (MAX_RUN_COUNT + 4));
+    let run_count = list_files(&disk, "ids-").len();
+    assert!(run_count <= MAX_RUN_COUNT, "{run_count} runs");
+    for entry in entries {
+        assert_eq!(storage.log_reader.find_entry(&entry.get_id()).unwrap(), Some(entry));
+    }
+}

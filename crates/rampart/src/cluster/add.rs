@@ -10,7 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 /// A mirror stays `current` while a majority of these runs. Each one costs it a poll for each commit.
-const MAX_MIRROR_UPSTREAM_COUNT: usize = 5;
+pub(super) const MAX_MIRROR_UPSTREAM_COUNT: usize = 5;
 
 /// Returns the running servers of `cluster` that are members, with their API URLs.
 pub async fn list_running_members(cluster: &Cluster) -> Result<Vec<(Home, String)>> {

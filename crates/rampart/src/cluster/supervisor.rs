@@ -71,7 +71,21 @@ impl Supervisor {
     /// as one of the started processes exits. If a server that was already running exits, it is
     /// started too, which resets `timeout`.
     pub async fn start_cluster(&mut self, timeout: Duration) -> Result<()> {
-        let servers = self.cluster.servers.clone();
+        let (mirrors, others): (Vec<_>, _) =
+            self.cluster.servers.iter().cloned().partition(super::mirrors::is_mirror);
+        self.start_until_current(others, timeout).await?;
+        if !mirrors.is_empty() {
+            super::replace_former_upstreams(&self.cluster, None).await?;
+            self.start_until_current(mirrors, timeout).await?;
+        }
+        Ok(())
+    }
+
+    async fn start_until_current(
+        &mut self,
+        servers: Vec<ServerRecord>,
+        timeout: Duration,
+    ) -> Result<()> {
         let mut unowned_servers = servers.clone();
         loop {
             // Another cluster's server on such a port would answer for the one that cannot start.

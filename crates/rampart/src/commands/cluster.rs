@@ -202,6 +202,14 @@ async fn run_remove(directory: &Path, index: u16, output: Output) -> Result<()> 
         .get(usize::from(index))
         .with_context(|| format!("--server is {index}; expected 0 to {}", count - 1))?;
     let number = super::cluster_members::remove_member(&cluster, server).await?;
+    let mirrors = crate::cluster::replace_former_upstreams(&cluster, Some(&server.api_url)).await?;
+    if !mirrors.is_empty() {
+        let mut supervisor = Supervisor::new(cluster, std::env::current_exe()?);
+        supervisor.has_separate_process_groups = true;
+        supervisor.start_servers(mirrors.iter().map(|mirror| mirror.index))?;
+        supervisor.detach();
+        wait_until_current(&mirrors, START_TIMEOUT).await?;
+    }
     let result = serde_json::json!({ "index": index, "configuration_number": number });
     output.print_result(&result, format!("Server {index} is no member of configuration {number}. It may stop once it reports `removed`."))
 }
