@@ -161,6 +161,7 @@ fn an_archive_with_decoded_segments_replays_from_a_snapshot_and_attaches_them_ag
         |it: &crate::network::Network| it.get_process(3).log.get_first_position().0 == 1;
     federation.network.run_until(has_whole_log);
     federation.network.servers[3].disk.remove_file("index-manifest").unwrap();
+    federation.network.servers[3].disk.sync_directory().unwrap();
     federation.network.restart(3);
     assert!(federation.get_log(3).get_first_position().0 > 500);
     federation.network.run_until(has_whole_log);
