@@ -137,3 +137,25 @@ fn cluster_add_appends_a_mirror_that_restarts_with_the_cluster() {
         run_command(&command).expect_json(0)["state"] == "current"
     });
 }
+
+#[test]
+fn a_mirror_of_a_cluster_outlasts_the_removal_of_its_upstreams() {
+    support::cores::reserve_cores();
+    let cluster = DetachedCluster(tempfile::tempdir().unwrap());
+    let run_command = |arguments: &str| run_rampart(cluster.0.path(), arguments);
+    run_command("cluster up --servers 1 --dir . --day-iterations 1000 --detach").expect_success();
+    let mirror = run_command("cluster add --dir . --mirror --json").expect_json(0);
+    let member = run_command("cluster add --dir . --json").expect_json(0);
+    let home = rampart_server::Home::new(mirror["home"].as_str().unwrap());
+    let first_config = home.read_config().unwrap();
+    run_command("cluster remove --dir . --server 0").expect_success();
+    assert_eq!(json!(home.read_config().unwrap().upstreams), json!([member["api_url"]]));
+    let command = format!("status --json --server {}", mirror["api_url"].as_str().unwrap());
+    assert_eq!(run_command(&command).expect_json(0)["state"], "current");
+
+    // A removal by `rampart proposal` leaves the mirror's configuration as it was.
+    run_command("cluster down --dir .").expect_success();
+    home.write_config(&first_config).unwrap();
+    run_command("cluster up --dir . --detach").expect_success();
+    assert_eq!(json!(home.read_config().unwrap().upstreams), json!([member["api_url"]]));
+}
