@@ -28,7 +28,8 @@ pub enum JobKind {
     Encoding,
     /// The same for a low-priority thread, once the encoding has long been behind the log.
     OverdueEncoding,
-    /// Reads and writes of shards and snapshots, for low-priority threads that may block.
+    /// Reads and writes of shards and snapshots, and the encoding for which sealing or pruning waits,
+    /// for low-priority threads that may block. Unlike other encoding, it never pauses.
     History,
 }
 

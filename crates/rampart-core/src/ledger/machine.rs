@@ -447,7 +447,12 @@ impl Ledger {
         } else {
             effects.schedule_poll(effects.now);
         }
-        self.sealer.poll(&self.log, self.history.has_room_for_shard(), &mut self.effects);
+        let storage = self.history.get_status(&self.log);
+        self.sealer.poll(
+            &self.log,
+            (self.history.has_room_for_shard(), &storage),
+            &mut self.effects,
+        );
         self.record_writer.start_job(&mut *self.log.store, &mut self.effects);
         self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
         let Self { log, joining, history, sources, effects, .. } = self;

@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The simulated time after which [`Network::run_until`] fails.
 const RUN_TIMEOUT: Duration = Duration::from_secs(600);
+const DEFAULT_JOB_DURATION: Duration = Duration::from_millis(1);
 
 /// Receives the sender, the recipient and a message that it may alter. Returns the message's
 /// delay, or `None` to drop it.
@@ -85,6 +86,9 @@ pub struct Network {
     pub sync_duration: Duration,
     /// The time that one job of proof verification or recomputation takes.
     pub verification_duration: Duration,
+    /// For a server that is short of CPU time: the durations of a job that the driver pauses after, and
+    /// of any other job of the history.
+    pub encoding_durations: BTreeMap<usize, (Duration, Duration)>,
     /// By arrival time and sequence number.
     inputs: BTreeMap<(Timestamp, u64), (usize, LedgerInput)>,
     sequence_number: u64,
@@ -101,6 +105,7 @@ impl Network {
             uplinks: BTreeMap::new(),
             sync_duration: Duration::ZERO,
             verification_duration: Duration::from_millis(1),
+            encoding_durations: BTreeMap::new(),
             inputs: BTreeMap::new(),
             sequence_number: 0,
         }
@@ -277,13 +282,14 @@ impl Network {
                 }
             }
             LedgerOutput::Job(job) => {
+                let (paused_duration, unpaused_duration) = (self.encoding_durations.get(&index))
+                    .map_or((DEFAULT_JOB_DURATION, DEFAULT_JOB_DURATION), |it| *it);
                 let duration = match job.get_kind() {
                     JobKind::Chain => server.chain_step_duration * job.get_iteration_count() as u32,
                     JobKind::ProofVerification => self.verification_duration,
-                    JobKind::Download
-                    | JobKind::Encoding
-                    | JobKind::OverdueEncoding
-                    | JobKind::History => Duration::from_millis(1),
+                    JobKind::Download => DEFAULT_JOB_DURATION,
+                    JobKind::Encoding | JobKind::OverdueEncoding => paused_duration,
+                    JobKind::History => unpaused_duration,
                     JobKind::Sync | JobKind::DayRecords => self.sync_duration,
                 };
                 let input = LedgerInput::JobCompleted(job.run(&server.context));

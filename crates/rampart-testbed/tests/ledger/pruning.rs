@@ -442,3 +442,47 @@ fn a_flood_of_requests_gets_the_configured_rate_and_leaves_another_peer_its_shar
         / (federation.network.now - started_at).as_secs_f64();
     assert!((0.9..1.1).contains(&(rate / BYTES_PER_SECOND as f64)), "{rate}");
 }
+
+/// Returns a federation whose server 3 prunes, and whose jobs take `durations`.
+fn start_with_slow_encoder(durations: (Duration, Duration)) -> TestFederation {
+    let mut federation = TestFederation::start_with_stripes(4, 4, STRIPE_ENTRY_COUNT);
+    federation.network.encoding_durations.insert(3, durations);
+    (0..4).for_each(|server| federation.set_disk_limit(server, DiskLimit::Bytes(1)));
+    federation
+}
+
+#[test]
+fn a_server_that_is_short_of_cpu_time_encodes_without_pauses_while_pruning_waits() {
+    let mut federation =
+        start_with_slow_encoder((Duration::from_secs(1), Duration::from_millis(1)));
+    federation.seal_segments(40);
+    federation.network.run_for(Duration::from_secs(2));
+    let [first_position, peer_first_position] =
+        [3, 0].map(|server| federation.get_log(server).get_first_position());
+    assert!(peer_first_position > Position(2000));
+    assert!(first_position + REPLAY_WINDOW > peer_first_position, "{first_position}");
+}
+
+#[test]
+fn sealing_waits_for_no_pause_of_a_server_that_is_short_of_cpu_time() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, STRIPE_ENTRY_COUNT);
+    let durations = (Duration::from_secs(1), Duration::from_millis(1));
+    federation.network.encoding_durations.insert(2, durations);
+    federation.seal_segments(10);
+    let commit_count = federation.certificates.len();
+    assert!(commit_count < 100, "10 seals have taken {commit_count} commits");
+}
+
+#[test]
+fn a_full_disk_is_pruned_although_the_encoder_is_slower_than_the_log() {
+    let mut federation =
+        start_with_slow_encoder((Duration::from_secs(1), Duration::from_millis(100)));
+    federation.seal_segments(40);
+    let disk = federation.network.servers[3].disk.clone();
+    assert_eq!(federation.get_log(3).get_first_position(), Position(1));
+    // The reserve is a sixteenth of the file system.
+    disk.create_file("other-data").unwrap().write_at(0, &vec![0; 40 << 20]).unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes() + (1 << 20)));
+    federation.network.run_for(Duration::from_secs(15));
+    assert!(federation.get_log(3).get_first_position() > Position(2000));
+}

@@ -302,14 +302,12 @@ fn count_seals_during_handover(reseals_segment: bool) -> TestResult<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known issue seed-10")]
 fn an_earlier_erasure_does_not_delay_a_handover_during_a_backlog_of_seals() {
     let [control_count, seal_count] =
         [false, true].map(|it| count_seals_during_handover(it).unwrap());
     assert!(control_count <= 10, "control: the handover lasts {control_count} seals");
-    assert!(seal_count <= 60, "regression of seed-10: the handover lasts {seal_count} seals");
     assert!(
         seal_count <= 10,
-        "known issue seed-10: the handover lasts {seal_count} seals, and {control_count} in the control"
+        "the handover lasts {seal_count} seals, and {control_count} in the control"
     );
 }

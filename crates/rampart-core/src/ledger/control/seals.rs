@@ -3,9 +3,9 @@
 use super::ControlState;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
-    ConfigurationNumber, Digest, IdentityKey, Position, Record, Seal, ServerIndex,
+    ConfigurationNumber, Digest, Entry, IdentityKey, Position, Record, Seal, ServerIndex,
 };
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// A new generation counts only for a segment with one of this many longest outdated stripes.
 const MAX_RESEALED_COUNT: usize = 16;
@@ -137,6 +137,13 @@ impl ControlState {
     /// Returns which segments are sealed.
     pub fn get_seals(&self) -> &SealState {
         &self.seals
+    }
+
+    /// Like [`Self::apply_entry`], and returns the seal whose quorum `entry` completes.
+    pub fn apply_entry_and_find_seal(self: &mut Arc<Self>, entry: &Entry) -> Option<Seal> {
+        let seal_count = self.seals.seal_count;
+        self.apply_entry(entry);
+        self.seals.latest_seal.filter(|_| self.seals.seal_count > seal_count)
     }
 
     /// Returns the voter and the ballot of a record that counts. A record of an earlier

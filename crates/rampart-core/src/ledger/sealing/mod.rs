@@ -6,6 +6,7 @@ mod encoder;
 mod generation;
 mod resealer;
 mod resealing_worker;
+mod seal_scanner;
 mod sealer;
 mod shard_store;
 mod worker;
@@ -34,7 +35,7 @@ pub trait SharedLog: Send + Sync {
     fn record_checkpoint_seal(&self, seal: Seal);
 
     /// Returns the latest recorded seal of the segment with `position`. The recorded seals lag
-    /// behind the control state while the encoding does.
+    /// behind the control state while the encoding is behind the sealed segments.
     fn find_seal(&self, position: Position) -> Option<Seal>;
 
     /// Returns the number of segments with a recorded seal.

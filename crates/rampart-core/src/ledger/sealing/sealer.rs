@@ -8,6 +8,7 @@ use crate::ledger::log::Log;
 use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
 use crate::ledger::{HaltReason, JobKind, StoreError};
 use crate::{Context, Timestamp};
+use rampart_types::api::StorageStatus;
 use rampart_types::{ConfigurationNumber, MemberId, Position, Seal, ServerSet};
 use std::{fmt, time::Duration};
 
@@ -93,6 +94,11 @@ pub(in crate::ledger) struct Sealer {
     missing_position: Position,
     /// Whether the last step has found no snapshot to continue from.
     lacks_snapshot: bool,
+    /// Whether the disk is full and the encoding is before the newest sealed segment. Pruning must
+    /// then not wait for it.
+    is_skipping: bool,
+    /// Whether a snapshot has been stored since the last job started.
+    has_new_snapshot: bool,
     revision: u64,
     /// The numbers of enacted targets and of seals at the last poll.
     certified_counts: (usize, u64),
@@ -118,6 +124,8 @@ impl Sealer {
             body_poll: None,
             missing_position: Position(0),
             lacks_snapshot: false,
+            is_skipping: false,
+            has_new_snapshot: false,
             revision: 0,
             certified_counts: (0, 0),
             newest_seal: None,
@@ -135,14 +143,18 @@ impl Sealer {
 
     /// Repeats a failed step at once, because a snapshot has been fetched or repaired.
     pub fn handle_stored_snapshot(&mut self, now: Timestamp) {
-        (self.retry_at, self.lacks_snapshot) = (now, false);
+        (self.retry_at, self.lacks_snapshot, self.has_new_snapshot) = (now, false, true);
     }
 
     /// Returns a sealed position that the encoding or the log can pass only with a later snapshot: the
-    /// last pruned one if no snapshot is intact, or one whose body or entry no peer has sent.
+    /// last pruned one if no snapshot is intact, the next one on a full disk, or one whose body or
+    /// entry no peer has sent.
     pub fn get_blocked_position(&self, log: &Log) -> Option<Position> {
         if self.lacks_snapshot || log.has_lacked_snapshot() {
             return Some(log.store.get_history_stores()?.log.get_first_position() - 1);
+        }
+        if self.is_skipping {
+            return Some(self.status.encoded_size + 1).filter(|_| !self.has_new_snapshot);
         }
         let sealed_size = log.control.get_state()?.get_seals().get_sealed_size();
         let is_blocked = self.retry_delay >= MIN_BLOCKED_DELAY
@@ -229,7 +241,12 @@ impl Sealer {
 
     /// Starts the next job, if one is due. A dormant federation seals nothing (M12).
     /// Without room it stores and attests to no shard, but continues the snapshots that pruning needs.
-    pub fn poll(&mut self, log: &Log, has_room_for_shard: bool, effects: &mut Effects) {
+    pub fn poll(
+        &mut self,
+        log: &Log,
+        (has_room_for_shard, storage): (bool, &StorageStatus),
+        effects: &mut Effects,
+    ) {
         let Some(control_state) = log.control.get_state().filter(|it| !it.is_dormant()) else {
             return;
         };
@@ -240,6 +257,10 @@ impl Sealer {
         {
             stores.log.record_checkpoint_seal(seal);
         }
+        let encoded_size = self.status.encoded_size;
+        self.is_skipping = storage.is_full
+            && storage.pruning_wait.is_some()
+            && newest_seal.is_some_and(|it| encoded_size + 1 < it.first_position);
         let Some(worker) = &self.worker else { return };
         let enacted_count = control_state.get_orders().count_enacted_targets();
         let counts = (enacted_count, control_state.get_seals().get_seal_count());
@@ -253,16 +274,23 @@ impl Sealer {
             // The others may have sealed the segment that has failed.
             (self.busy_since, self.status.error) = (None, None);
         } else if effects.check_deadline(self.retry_at)
-            && let Some(worker) = self.worker.take()
+            && let Some(mut worker) = self.worker.take()
         {
+            worker.is_skip_requested = !worker.has_input()
+                && std::mem::take(&mut self.has_new_snapshot)
+                && self.is_skipping;
             let busy_since = *self.busy_since.get_or_insert(effects.now);
             // Pruning keeps two replay windows, so a smaller lag does not delay it.
             let is_overdue = effects.now >= busy_since + MAX_IDLE_ENCODING_DURATION
-                || log.get_head().log_size > self.status.encoded_size + self.max_idle_lag;
+                || log.get_head().log_size > encoded_size + self.max_idle_lag;
+            // Pauses would then let the log outgrow this disk, or those of all servers.
+            let is_awaited = storage.pruning_wait.is_some()
+                || (!goal.get_fragment_indexes().is_empty()
+                    && encoded_size >= control_state.get_seals().get_sealed_size());
             let kind = match worker.has_input() {
                 true if !is_overdue => JobKind::Encoding,
-                true => JobKind::OverdueEncoding,
-                false => JobKind::History,
+                true if !is_awaited => JobKind::OverdueEncoding,
+                _ => JobKind::History,
             };
             effects.start_job(Work::Sealing(SealingJob { worker, goal, kind }));
         }

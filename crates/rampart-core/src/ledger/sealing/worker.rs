@@ -2,6 +2,7 @@
 
 use super::canonical::MissingBody;
 use super::encoder::{EncodedStripe, SegmentEncoder};
+use super::seal_scanner::SealScanner;
 use super::{HistoryStores, ShardWriter};
 use crate::ledger::StoreError;
 use crate::ledger::control::ControlState;
@@ -65,6 +66,11 @@ impl Goal {
     fn get_sealed_count(&self) -> u64 {
         self.control_state.get_seals().get_sealed_segment_count()
     }
+
+    /// Returns whether `encoder` must wait for further seals.
+    fn is_backlog_full(&self, encoder: &SegmentEncoder) -> bool {
+        encoder.snapshot.get_segment_index() >= self.get_sealed_count() + MAX_UNSEALED_COUNT
+    }
 }
 
 /// The progress in the current segment, which a failed write discards.
@@ -95,6 +101,10 @@ pub(super) struct SealingWorker {
     federation: Arc<Federation>,
     stores: HistoryStores,
     progress: Option<Progress>,
+    /// Runs ahead of `progress` during a backlog.
+    scanner: Option<SealScanner>,
+    /// Whether the next transfer continues from a later snapshot, if one is stored.
+    pub is_skip_requested: bool,
     /// The next restoration uses no snapshot from this segment on.
     damaged_index: Option<u64>,
     /// The last segment that was checked for a `seal` record, and the configuration of that check.
@@ -118,6 +128,8 @@ impl SealingWorker {
             federation,
             stores,
             progress: None,
+            scanner: None,
+            is_skip_requested: false,
             damaged_index: None,
             checked_segment: None,
             has_failed_check: false,
@@ -151,6 +163,7 @@ impl SealingWorker {
             || !snapshot.new_seals.is_empty()
             || self.is_check_due(progress, goal)
             || self.is_read_due(progress, goal)
+            || self.is_scan_due(progress, goal)
     }
 
     /// Returns whether the next entry is stored. An installed snapshot can have skipped it.
@@ -175,8 +188,36 @@ impl SealingWorker {
             < goal.control_state.get_seals().get_seal_count();
         let required_size =
             if lacks_seal { encoder.get_log_size() + 1 } else { encoder.get_stripe_end() };
-        encoder.snapshot.get_segment_index() < goal.get_sealed_count() + MAX_UNSEALED_COUNT
-            && self.stores.log.get_log_size() >= required_size
+        !goal.is_backlog_full(encoder) && self.stores.log.get_log_size() >= required_size
+    }
+
+    /// The encoder has then stored all segments that `goal` has sealed, as a recorded seal requires.
+    fn is_scan_due(&self, Progress { encoder, .. }: &Progress, goal: &Goal) -> bool {
+        let start = SealScanner::new(encoder);
+        let scanner = self.scanner.as_ref().filter(|it| it.get_position() > start.get_position());
+        let scanner = scanner.unwrap_or(&start);
+        goal.is_backlog_full(encoder)
+            && scanner.get_seal_count() < goal.control_state.get_seals().get_seal_count()
+            && scanner.get_position() < self.stores.log.get_log_size()
+    }
+
+    fn scan_seals(&mut self, start: SealScanner, goal: &Goal) -> Result<(), SealingError> {
+        self.scanner.take_if(|it| it.get_position() <= start.get_position());
+        let seals = self.scanner.get_or_insert(start).read_seals(
+            (&self.federation.id, &self.stores),
+            goal.control_state.get_seals().get_seal_count(),
+        )?;
+        // The scanner must not skip a seal that is not recorded.
+        self.record_seals(seals).inspect_err(|_| self.scanner = None)
+    }
+
+    fn record_seals(&mut self, seals: Vec<Seal>) -> Result<(), SealingError> {
+        for seal in seals {
+            self.compare_seal(&seal)?;
+            self.stores.log.record_seals(&[seal]);
+            self.revision += 1;
+        }
+        Ok(())
     }
 
     /// Encodes the input of the last transfer. It takes no lock, so an idle thread can run it.
@@ -206,11 +247,7 @@ impl SealingWorker {
             _ => self.restore_progress()?,
         };
         self.store_output(&mut progress, goal)?;
-        for seal in std::mem::take(&mut progress.encoder.snapshot.new_seals) {
-            self.compare_seal(&seal)?;
-            self.stores.log.record_seals(&[seal]);
-            self.revision += 1;
-        }
+        self.record_seals(std::mem::take(&mut progress.encoder.snapshot.new_seals))?;
         if progress.is_outdated(goal) {
             // This discards the fragments of the erased body.
             (progress.encoder.is_draft, progress.has_started_segment, progress.shard) =
@@ -218,8 +255,9 @@ impl SealingWorker {
         }
         let (is_check_due, is_read_due) =
             (self.is_check_due(&progress, goal), self.is_read_due(&progress, goal));
+        let is_scan_due = self.is_scan_due(&progress, goal);
         self.has_failed_check &= is_check_due;
-        if is_check_due && !(self.has_failed_check && is_read_due) {
+        if is_check_due && !(self.has_failed_check && (is_read_due || is_scan_due)) {
             let result = self.check_segment(goal);
             self.has_failed_check = matches!(result, Err(SealingError::Objects(_)));
             if self.has_failed_check {
@@ -229,8 +267,8 @@ impl SealingWorker {
             result?;
         }
         if !is_read_due {
-            self.progress = Some(progress);
-            return Ok(());
+            let start = SealScanner::new(&self.progress.insert(progress).encoder);
+            return if is_scan_due { self.scan_seals(start, goal) } else { Ok(()) };
         }
         let (index, indexes) =
             (progress.encoder.snapshot.get_segment_index(), goal.get_fragment_indexes());
@@ -250,9 +288,9 @@ impl SealingWorker {
         Ok(())
     }
 
-    /// Returns whether the encoding is blocked, and a downloaded snapshot covers its segment.
-    fn can_skip_segment(&self, progress: &Progress) -> Result<bool, StoreError> {
-        if progress.is_blocked {
+    /// Returns whether the encoding is blocked or too slow, and a downloaded snapshot covers its segment.
+    fn can_skip_segment(&mut self, progress: &Progress) -> Result<bool, StoreError> {
+        if std::mem::take(&mut self.is_skip_requested) || progress.is_blocked {
             let indexes = self.stores.snapshots.list_snapshots()?;
             for index in indexes.range(progress.encoder.snapshot.get_segment_index()..).rev() {
                 if self.stores.read_base_snapshot(*index)?.is_some() {

@@ -7,6 +7,7 @@ use crate::ledger::replay_set::ReplayKey;
 use borsh::BorshSerialize;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{Digest, Entry, EntryContent, Federation, Position, Seal, encode};
+use std::sync::Arc;
 
 const NEVER: Position = Position(u64::MAX);
 
@@ -51,7 +52,7 @@ impl SnapshotBuilder {
         &self.manifest.frontier
     }
 
-    pub fn get_control_state(&self) -> &ControlState {
+    pub fn get_control_state(&self) -> &Arc<ControlState> {
         &self.state.control_state
     }
 
@@ -69,12 +70,7 @@ impl SnapshotBuilder {
         if let Some(registration) = Registration::from_entry(entry) {
             self.append_row(SnapshotList::Registrations, &registration, NEVER);
         }
-        let seal_count = self.get_control_state().get_seals().get_seal_count();
-        self.state.control_state.apply_entry(entry);
-        let seals = self.get_control_state().get_seals();
-        if seals.get_seal_count() > seal_count
-            && let Some(seal) = seals.get_latest_seal().copied()
-        {
+        if let Some(seal) = self.state.control_state.apply_entry_and_find_seal(entry) {
             self.append_row(SnapshotList::Seals, &seal, NEVER);
             self.new_seals.push(seal);
         }
