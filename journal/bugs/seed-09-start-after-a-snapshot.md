@@ -10,4 +10,4 @@ Fixed. Found by simulator seed 4001002446 at `40ecc347`, which a model ran. It h
 
 **Wrong first attempt.** Skipping a snapshot whose root cannot be read let the server start, but it then never served position 670.
 
-**Not tested.** Damage to those nodes on the device could stop a start in the same way if no copy of the control state matches the head. A start knows no seals yet, so it cannot take them from the tables.
+**Damage on the device** had the same effect: [store-16](store-16-snapshot-check-needs-pruned-nodes.md).

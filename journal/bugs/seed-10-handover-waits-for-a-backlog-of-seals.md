@@ -1,6 +1,6 @@
 # seed-10: after an erasure, a handover waits for the backlog of seals
 
-Open. Found by simulator seeds 4000206048, 4000423091, 4000423647, 4001006308 and 4001017555, which a model ran and traced. The assignment of a change of members stays incomplete until the timeout. Commits and seals continue.
+Fixed. Found by simulator seeds 4000206048, 4000423091, 4000423647, 4001006308 and 4001017555, which a model ran and traced. The assignment of a change of members stays incomplete until the timeout. Commits and seals continue.
 
 **Cause.** Once any segment has a second seal, a member submits `holding` only after it has recorded the latest seal before the change (`Pass::required_seal` in `shard_repair.rs`). Otherwise it could verify a replaced generation.
 A member records a seal when its encoder passes that seal's records, which lie near the end of the log. The encoder stops 16 segments beyond the sealed ones.
@@ -12,6 +12,9 @@ A second convergence check of that seed was stopped after about three CPU minute
 
 **Real settings.** The backlog needs the load of seed-08, or an earlier outage of sealing. Leaving members stay `leaving`, and changes beyond the churn limit wait.
 
-**No fix.** Without the condition, `holding` could attest to replaced shards. A fix must record seals independently of the encoder, which the joiners of [check-01](check-01-no-join-during-a-sealing-backlog.md) need too.
+**Fix.** While the encoder waits for seals, a `SealScanner` applies the later entries to a copy of its control state, and records their seals. The encoder has then stored all sealed segments, as pruning requires.
+The joiners of [check-01](check-01-no-join-during-a-sealing-backlog.md) get their tables and old reads the same way. Dropping the condition was no option, because `holding` could attest to replaced shards.
 
-**Test.** `orders::an_earlier_erasure_does_not_delay_a_handover_during_a_backlog_of_seals` has no liar, and is expected to fail. Its handover lasts 34 seals, and that of its control without an order 1.
+**Cost.** The entries of a backlog are decoded once more, on a history thread.
+
+**Test.** `orders::an_earlier_erasure_does_not_delay_a_handover_during_a_backlog_of_seals` has no liar. Its handover lasted 34 seals, and that of its control without an order 1.
