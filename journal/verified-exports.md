@@ -12,7 +12,7 @@ None of the rejected ones was built or timed.
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | What identifies a segment | Its content: each stripe's root must be the log's, and each certificate must be of this log | The seal in the name: S3 cannot rename, so an upgrade would upload everything again, and so would a return to 0.4.0. It says nothing about damage |
-| How a restart knows | `data/export-progress`: the verified ranges, with the store's marker, the epoch and the log's root | Reading only each first page: a branch can start inside a segment. A list in the store: it can be as outdated as the objects |
+| How a restart knows | `data/export-progress`: the verified ranges, with the store's URL and marker, the epoch and the log's root. It is void if the listing does not match it, as after a return to an older copy | Reading only each first page: a branch can start inside a segment. A list in the store: it can be as outdated as the objects |
 | Later damage | A scrub at 256 KiB/s, after each start and every 14 days | No scrub: a bad sector would stay until someone runs `verify`. No limit: providers charge for downloads |
 | An object of another branch | Replaced only if its certificate is of an earlier epoch. Otherwise it stays, with `export_failed` | Always replacing it: after a rollback of all servers, the export has the only copy of saved entries |
 | Void entries | Deleted | Keeping them under another name: no order can name them, so a body that is submitted again and erased would stay |

@@ -28,7 +28,8 @@ struct StoreRecord {
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct Progress {
-    marker: String,
+    /// The URL and the marker. A copy of the store has the same marker, but may be older.
+    store: (String, String),
     /// The log with which the objects were compared: its epoch, and its root after the last range.
     branch: (Epoch, Digest),
     /// The first and the last position of each run of verified segments.
@@ -49,6 +50,7 @@ pub(super) struct Inventory {
     pub chain_number: Option<ConfigurationNumber>,
     /// The contents of `last-position`, once that is verified.
     pub stated_position: Option<Position>,
+    url: String,
     log: LogReader,
     data_directory: PathBuf,
     saved_progress: Option<Progress>,
@@ -106,6 +108,24 @@ fn claim_store(
     Ok(store)
 }
 
+/// Returns the objects of `ranges`, or `None` unless each position has exactly one. Someone else has
+/// then changed the store, perhaps by restoring an older copy.
+fn select_verified_names(
+    stored_names: &BTreeSet<SegmentName>,
+    ranges: &[(Position, Position)],
+) -> Option<BTreeSet<SegmentName>> {
+    let mut names = BTreeSet::new();
+    for &(first_position, last_position) in ranges {
+        let mut position = first_position - 1;
+        for name in stored_names.range(SegmentName::build_range(first_position..=last_position)) {
+            position = (name.first_position - 1 == position).then_some(name.last_position)?;
+            names.insert(*name);
+        }
+        (position == last_position).then_some(())?;
+    }
+    Some(names)
+}
+
 impl Inventory {
     /// Claims and lists the store of `url`.
     pub fn open(
@@ -122,6 +142,7 @@ impl Inventory {
             verified_metadata: BTreeSet::new(),
             chain_number: None,
             stated_position: None,
+            url: url.as_str().to_owned(),
             log: log.clone(),
             saved_progress: read_record(&data_directory, PROGRESS_FILE_NAME),
             data_directory,
@@ -129,13 +150,10 @@ impl Inventory {
         };
         let is_valid =
             |it: &&Progress| this.build_progress(it.ranges.clone()).as_ref() == Some(*it);
-        let ranges = this.saved_progress.iter().filter(is_valid).flat_map(|it| &it.ranges);
-        let list_names = |&(first, last): &(Position, Position)| {
-            let names = this.stored_names.range(SegmentName::build_range(first..=last));
-            names.filter(move |name| name.last_position <= last)
-        };
-        let names = ranges.flat_map(list_names).filter(|it| this.is_only_revision(it));
-        this.verified_names = names.copied().collect();
+        if let Some(progress) = this.saved_progress.as_ref().filter(is_valid) {
+            this.verified_names =
+                select_verified_names(&this.stored_names, &progress.ranges).unwrap_or_default();
+        }
         Ok(this)
     }
 
@@ -154,7 +172,8 @@ impl Inventory {
         let epoch = self.log.get_head()?.certificate.checkpoint.commit_index.get_epoch();
         let root =
             ranges.last().map_or(Some(Digest::default()), |it| self.log.read_root(it.1).ok());
-        Some(Progress { marker: self.store.marker.clone(), branch: (epoch, root?), ranges })
+        let store = (self.url.clone(), self.store.marker.clone());
+        Some(Progress { store, branch: (epoch, root?), ranges })
     }
 
     /// Records the verified segments, so that a restart does not read them again.
@@ -192,5 +211,28 @@ impl Inventory {
             Ok(Some(stored_bytes)) if stored_bytes == bytes => Ok(()),
             _ => copy_object(bytes, &self.store.objects, name),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_segment_stays_verified_in_a_store_that_someone_else_has_changed() {
+        let count_verified = |segments: &[(u64, u64, u64)]| {
+            let names = segments.iter().map(|&(first, last, revision)| SegmentName {
+                first_position: Position(first),
+                last_position: Position(last),
+                revision,
+            });
+            let ranges = [(Position(1), Position(96))];
+            select_verified_names(&names.collect(), &ranges).map(|names| names.len())
+        };
+        assert_eq!(count_verified(&[(1, 32, 0), (33, 96, 7), (97, 128, 0)]), Some(2));
+        assert_eq!(count_verified(&[(1, 32, 0)]), None);
+        assert_eq!(count_verified(&[(33, 96, 0)]), None);
+        assert_eq!(count_verified(&[(1, 32, 0), (33, 128, 0)]), None);
+        assert_eq!(count_verified(&[(1, 32, 0), (33, 64, 0), (33, 96, 0)]), None);
     }
 }
