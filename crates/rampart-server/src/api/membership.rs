@@ -226,9 +226,9 @@ fn describe_progress<'a>(
             (StageName::Activated, format!("it is part of configuration {number}"))
         }
     };
-    let index =
-        configuration.find_member(member_id).expect("only members have proposals or requests");
-    let member_name = configuration.members[index.as_usize()].name.clone();
+    let member =
+        configuration.find_member(member_id).map(|it| &configuration.members[it.as_usize()]);
+    let member_name = member.map_or("a former member", |it| &it.name).to_owned();
     ProgressStatus {
         id,
         member_id: *member_id,

@@ -125,7 +125,10 @@ async fn create_proposal(
         }
     }
     let id = session.submit_record(&Record::Propose(actions)).await?;
-    print_proposal(session, id, output).await
+    let proposal = fetch_proposal(session, id).await.context(
+        "cannot find the new proposal; it has no effect while this member's previous one suspends erasures",
+    )?;
+    output.print_result(&proposal, describe_proposal(&proposal, &session.configuration.members))
 }
 
 /// Returns the members that the server has missed for `day_count` days, the longest absent first.

@@ -12,6 +12,7 @@ mod queue;
 mod seals;
 mod state;
 mod submitter;
+mod suspension;
 #[cfg(test)]
 mod tests;
 mod tracker;

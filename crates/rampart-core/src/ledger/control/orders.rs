@@ -4,7 +4,7 @@ use super::{ControlState, LogTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::api::{ApprovedOrderInfo, UnapprovedOrderInfo};
 use rampart_types::{
-    AccountKey, Action, ConfigurationChange, Day, Digest, ERASURE_POLICY_PREFIX, ErasurePolicy,
+    AccountKey, ConfigurationChange, Day, Digest, ERASURE_POLICY_PREFIX, ErasurePolicy,
     ErasureTarget, IdentityKey, Position, TargetIndex, Verdict, encode,
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -131,17 +131,7 @@ impl ControlState {
         ErasurePolicy::from_parameters(&self.get_configuration().parameters)
     }
 
-    /// Returns whether a passed proposal waits to change the erasure policy.
-    pub fn is_enactment_suspended(&self) -> bool {
-        let proposals = self.proposals.values().filter(|it| it.progress.is_passed());
-        proposals.flat_map(|proposal| proposal.actions.iter()).any(|action| {
-            matches!(action, Action::SetParameter { name, value }
-                if name.starts_with(ERASURE_POLICY_PREFIX)
-                    && self.get_configuration().parameters.get(name) != Some(value))
-        })
-    }
-
-    /// Returns the orders for which an `enact` record on `day` would count.
+    /// Returns the orders for which a server submits an `enact` record on `day`.
     pub fn list_due_orders(&self, day: Day) -> Vec<&ApprovedOrder> {
         let orders = self.orders.approved_orders.values();
         let due_orders: Vec<_> = orders.filter(|order| order.enactment_day <= day).collect();
@@ -202,7 +192,7 @@ impl ControlState {
         let order = self.orders.approved_orders.get(&targets_digest);
         if order.is_none_or(|order| now.day < order.enactment_day)
             || self.members.find_by_key(key).is_none()
-            || self.is_enactment_suspended()
+            || self.refuses_enactments()
         {
             return Verdict::Accepted;
         }

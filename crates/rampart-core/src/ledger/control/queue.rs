@@ -82,7 +82,12 @@ impl ControlState {
         state.cancel_orders(&change);
         let members = &state.members;
         state.handover.record_change(&previous, members, &state.announcements, now);
-        state.proposals.retain(|member_id, _| members.find_by_id(member_id).is_some());
+        // From protocol version 9 on, an open proposal outlasts the member that has created it.
+        state.proposals.retain(|member_id, it| {
+            let is_open = matches!(it.progress.stage, Stage::Voting | Stage::Queued);
+            members.find_by_id(member_id).is_some()
+                || (is_open && previous.configuration.protocol_version >= 9)
+        });
         state.requests.retain(|member_id, _| members.find_by_id(member_id).is_some());
         // A vote lapses when its key leaves, or with `is_kept` when its member does.
         let translate_votes = |votes: ServerSet, is_kept: bool| -> ServerSet {

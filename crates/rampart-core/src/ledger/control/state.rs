@@ -17,7 +17,8 @@ use std::sync::{Arc, OnceLock};
 
 /// The result of all control records so far. It is a function of the genesis and the entries.
 ///
-/// Each member has one proposal, one request and one announcement, which bounds its size. A record
+/// Each member has one proposal, one request and one announcement, and a former member's proposal
+/// expires, which bounds its size. A record
 /// takes more than a few lookups only if it passes or cancels a proposal, is its member's request of
 /// the day, or is a new key's first announcement.
 ///
@@ -81,7 +82,7 @@ impl ControlState {
         self.announcements.get(key)
     }
 
-    /// Returns each member's latest proposal that has not expired.
+    /// Returns each member's latest proposal that has not expired, and the open ones of former members.
     pub fn get_proposals(&self) -> &BTreeMap<MemberId, Proposal> {
         &self.proposals
     }
@@ -242,7 +243,11 @@ impl ControlState {
         now: LogTime,
     ) {
         let Some((_, member_id)) = self.members.find_by_key(key) else { return };
-        if self.proposals.get(&member_id).is_some_and(|previous| previous.progress.is_passed()) {
+        if self
+            .proposals
+            .get(&member_id)
+            .is_some_and(|it| it.progress.is_passed() || self.protects_proposal(it))
+        {
             return;
         }
         let (votes, progress) = (ServerSet::default(), Progress::new(Stage::Voting, now));

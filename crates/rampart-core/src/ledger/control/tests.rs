@@ -86,6 +86,14 @@ impl TestLog {
         }
     }
 
+    /// Activates protocol `version`, unless the genesis has it.
+    fn select_version(&mut self, version: u32) {
+        if version > GENESIS_PROTOCOL_VERSION {
+            self.pass_proposal(0, [Action::SetProtocolVersion(version)]);
+            self.activate_change();
+        }
+    }
+
     fn get_change(&self) -> &ConfigurationChange {
         &self.state.get_pending_change().unwrap().change
     }

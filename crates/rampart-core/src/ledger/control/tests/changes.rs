@@ -73,6 +73,20 @@ fn votes_of_a_removed_key_lapse_and_its_later_ones_are_unauthorized() {
 }
 
 #[test]
+fn passed_proposal_outlasts_its_proposer_from_version_9() {
+    for (version, expected) in [(8, None), (9, Some(Stage::Pending))] {
+        let mut log = TestLog::new(10);
+        log.select_version(version);
+        let descriptor = create_descriptor(1, "joiner");
+        let id = log.pass_proposal(0, [Action::Add(descriptor.clone())]);
+        log.send_request(0, RequestAction::Leave);
+        log.activate_change();
+        log.announce_key(&descriptor, None);
+        assert_eq!(log.get_stage(id), expected);
+    }
+}
+
+#[test]
 fn request_that_copies_a_descriptor_is_void_and_the_original_proceeds() {
     let mut log = TestLog::new(4);
     let descriptor = create_descriptor(1, "other name");

@@ -139,6 +139,73 @@ fn a_passed_change_of_the_policy_suspends_enactments_and_then_cancels_all_open_o
     assert_eq!(log.count_targets(), [0, 1]);
 }
 
+/// Returns a log with a due order, in which the first three founders have passed a change of the policy
+/// while `start_change` was pending. That change is then activated.
+fn reopen_cancellation(version: u32, start_change: fn(&mut TestLog)) -> (TestLog, EventId) {
+    let mut log = TestLog::with_policy();
+    log.select_version(version);
+    log.approve_order([1]);
+    log.end_days(7);
+    start_change(&mut log);
+    let id = log.propose(1, [set_parameter("erasure_policy.grace_days", 0)]);
+    [0, 2].into_iter().for_each(|voter| _ = log.cast_vote(voter, id, true));
+    assert_eq!(log.get_stage(id), Some(Stage::Queued));
+    log.activate_change();
+    (log, id)
+}
+
+fn start_addition(log: &mut TestLog) {
+    let descriptor = create_descriptor(9, "joiner");
+    log.pass_proposal(0, [Action::Add(descriptor.clone())]);
+    log.announce_key(&descriptor, None);
+}
+
+fn start_rotations(log: &mut TestLog) {
+    // The requests wait behind a pending proposal, and then share one change.
+    log.pass_proposal(0, [set_parameter("gc_depth", 20)]);
+    for founder in 0..3 {
+        let descriptor = create_descriptor(founder as u64, "rotated");
+        log.send_request(founder, RequestAction::RotateKeys(descriptor.clone()));
+        log.announce_key(&descriptor, Some(founder));
+    }
+    log.activate_change();
+}
+
+fn start_removal_of_proposer(log: &mut TestLog) {
+    log.pass_proposal(
+        0,
+        [Action::Remove(log.founders[1]), set_parameter(MIN_MEMBER_COUNT_NAME, 1)],
+    );
+}
+
+#[test]
+fn a_passed_change_of_the_policy_suspends_enactments_after_it_has_lost_its_quorum() {
+    let changes = [start_addition, start_rotations, start_removal_of_proposer];
+    for (version, index) in [(8, 0), (8, 1), (9, 0), (9, 1), (9, 2)] {
+        let (mut log, id) = reopen_cancellation(version, changes[index]);
+        assert!(log.state.list_due_orders(log.now.day).is_empty(), "{version}, change {index}");
+        assert!(index == 2 || log.get_stage(id) == Some(Stage::Voting));
+        // Version 8 must execute a faulty member's records as release 0.4.0 does.
+        log.propose(1, [set_parameter("gc_depth", 30)]);
+        let verdict = log.send_enactment(log.founders[3].0, [1]);
+        assert_eq!(verdict == Verdict::Enacted, version == 8, "{version}, change {index}");
+    }
+}
+
+#[test]
+fn no_votes_end_the_suspension_and_a_proposal_that_cannot_have_passed_starts_none() {
+    let (mut log, id) = reopen_cancellation(9, start_addition);
+    [0, 3].into_iter().for_each(|voter| _ = log.cast_vote(voter, id, false));
+    assert!(!log.state.is_enactment_suspended());
+
+    let mut log = TestLog::with_policy();
+    let id = log.propose(1, [set_parameter("erasure_policy.grace_days", 0)]);
+    log.cast_vote(2, id, true);
+    start_addition(&mut log);
+    log.activate_change();
+    assert!(!log.state.is_enactment_suspended());
+}
+
 #[test]
 fn one_reply_proves_the_orders_of_a_prefix_of_the_positions() {
     let mut policy = BodyPolicy::default();

@@ -178,10 +178,7 @@ fn policies_alone_never_leave_fewer_than_min_member_count() {
 fn policy_never_overrides_a_no_vote_after_a_key_rotation() {
     for version in [8, 9] {
         let mut log = TestLog::new(4);
-        if version > GENESIS_PROTOCOL_VERSION {
-            log.pass_proposal(0, [Action::SetProtocolVersion(version)]);
-            log.activate_change();
-        }
+        log.select_version(version);
         let followed_members = [log.founders[0], log.founders[1], log.founders[3]].into();
         let mut voter =
             TestVoter::new(&log, 2, VotePolicy { followed_members, ..Default::default() });

@@ -1,0 +1,115 @@
+//! Decides whether a change of the erasure policy suspends enactments (E4).
+//!
+//! A switch can return a passed proposal to `Voting`, and the state does not record that it has
+//! passed. The rule therefore covers every proposal that can have passed. Servers of all protocol
+//! versions follow it, and from version 9 on the execution enforces it.
+
+use super::{ControlState, Proposal, Stage};
+use rampart_types::{Action, Committee, ERASURE_POLICY_PREFIX, Position, ServerSet};
+
+/// The effect of one change of members or keys, together with all later ones.
+#[derive(Clone, Copy)]
+struct LapsedVotes {
+    final_position: Position,
+    /// The present members that have rotated.
+    rotated_members: ServerSet,
+    removed_count: usize,
+    /// The lowest quorum before any of these changes.
+    quorum: usize,
+}
+
+impl ControlState {
+    /// Returns whether a proposal that has passed waits to change the erasure policy. Honest servers
+    /// then submit no `enact` record.
+    pub fn is_enactment_suspended(&self) -> bool {
+        self.has_passed_policy_change() || self.has_reopened_policy_change(self.proposals.values())
+    }
+
+    /// Returns whether an `enact` record has no effect.
+    pub(super) fn refuses_enactments(&self) -> bool {
+        match self.enforces_suspension() {
+            true => self.is_enactment_suspended(),
+            false => self.has_passed_policy_change(),
+        }
+    }
+
+    /// Returns whether its member cannot replace `proposal`, which would end a suspension.
+    pub(super) fn protects_proposal(&self, proposal: &Proposal) -> bool {
+        self.enforces_suspension() && self.has_reopened_policy_change([proposal])
+    }
+
+    fn enforces_suspension(&self) -> bool {
+        self.get_configuration().protocol_version >= 9
+    }
+
+    fn changes_policy(&self, proposal: &Proposal) -> bool {
+        proposal.actions.iter().any(|action| {
+            matches!(action, Action::SetParameter { name, value }
+                if name.starts_with(ERASURE_POLICY_PREFIX)
+                    && self.get_configuration().parameters.get(name) != Some(value))
+        })
+    }
+
+    fn has_passed_policy_change(&self) -> bool {
+        self.proposals.values().any(|it| it.progress.is_passed() && self.changes_policy(it))
+    }
+
+    /// `f + 1` no votes end the suspension, as they cancel a passed proposal.
+    fn has_reopened_policy_change<'a>(
+        &self,
+        proposals: impl IntoIterator<Item = &'a Proposal>,
+    ) -> bool {
+        let weak_quorum = self.get_configuration().get_committee().get_weak_quorum();
+        let open = Vec::from_iter(proposals.into_iter().filter(|it| {
+            it.progress.stage == Stage::Voting
+                && it.no_votes.len() < weak_quorum
+                && self.changes_policy(it)
+        }));
+        let Some(first) = open.iter().map(|it| it.progress.queued_at.position).min() else {
+            return false;
+        };
+        let lapses = self.list_lapsed_votes(first);
+        open.iter().any(|proposal| {
+            let count = lapses
+                .partition_point(|it| it.final_position >= proposal.progress.queued_at.position);
+            lapses[..count].last().is_some_and(|it| {
+                let voters = proposal.yes_votes | proposal.no_votes | it.rotated_members;
+                voters.len() + it.removed_count >= it.quorum
+            })
+        })
+    }
+
+    /// Returns one element for each change of members or keys from position `first` on, the newest first.
+    fn list_lapsed_votes(&self, first: Position) -> Vec<LapsedVotes> {
+        let changes =
+            self.activated_changes.iter().rev().take_while(|it| it.final_time.position >= first);
+        let mut member_count = self.get_configuration().members.len();
+        let (mut rotated_members, mut removed_count, mut quorum) =
+            (ServerSet::EMPTY, 0, usize::MAX);
+        let lapses = changes.filter(|it| it.change.dealings_digest.is_some()).map(|activated| {
+            removed_count += activated.change.removed_members.len();
+            member_count += activated.change.removed_members.len();
+            for member in &activated.change.members {
+                // A new operator key also looks like one of the two, which only widens the rule.
+                if member.id.0 == member.identity_key.0 {
+                    member_count = member_count.saturating_sub(1);
+                } else if let Some(present) = self.members.find_by_id(&member.id) {
+                    rotated_members |= self
+                        .members
+                        .find_by_key(&present.identity_key)
+                        .map(|it| it.0)
+                        .into_iter()
+                        .collect();
+                }
+            }
+            quorum = quorum.min(Committee::new(member_count).map_or(1, Committee::get_quorum));
+            LapsedVotes {
+                final_position: activated.final_time.position,
+                rotated_members,
+                removed_count,
+                quorum,
+            }
+        });
+        lapses.collect()
+    }
+}
