@@ -33,7 +33,11 @@ impl ServerHandle {
     pub fn get_role(&self) -> Role {
         match (self.get_member_id(), self.get_control_state()) {
             _ if self.get_member_index().is_some() => Role::Member,
-            (Some(id), Some(state)) if state.is_removed(&id) => Role::Removed,
+            (Some(id), Some(state))
+                if state.is_removed(&id) && !state.is_member_or_candidate(&id) =>
+            {
+                Role::Removed
+            }
             // The log of a removed server can be behind its chain.
             (Some(id), Some(state))
                 if state.is_leaving(&id)

@@ -140,8 +140,8 @@ struct HeldKeys {
     founder: Option<ServerSecrets>,
     /// That of the last context.
     signer: Option<Arc<ServerSigner>>,
-    /// Whether a passed change names these keys.
-    is_candidate: bool,
+    /// Whether the ledger needs the certificate key. Its state is ahead of the one that it has published.
+    is_key_needed: bool,
 }
 
 /// The keys of a running server.
@@ -170,7 +170,7 @@ impl HomeKeyring {
             next: home.read_next_keys()?.map(|it| it.secrets),
             founder,
             signer: None,
-            is_candidate: false,
+            is_key_needed: true,
         };
         Ok(Self { home: home.clone(), member_id, signature_backend, keys: keys.into() })
     }
@@ -227,12 +227,12 @@ impl HomeKeyring {
     }
 
     /// Replaces the certificate key with one that was never a member's, and deletes a founder's coin
-    /// share. The identity key stays for the links. Returns `false` for a candidate, which keeps all.
+    /// share. The identity key stays for the links. Returns `false` while the key is needed.
     pub(crate) fn delete_certificate_key(&self) -> Result<bool> {
         let MemberKeys { member_id, secrets: unused } = MemberKeys::generate(Some(self.member_id))?;
         // The ledger must not announce keys that are being deleted.
         let mut keys = self.keys.lock();
-        if keys.is_candidate {
+        if keys.is_key_needed {
             return Ok(false);
         }
         let next =
@@ -278,8 +278,8 @@ impl Keyring for HomeKeyring {
         [&keys.current].into_iter().chain(&keys.next).find(|it| has_key(it)).cloned()
     }
 
-    fn set_candidate(&self, is_candidate: bool) {
-        self.keys.lock().is_candidate = is_candidate;
+    fn set_key_needed(&self, is_key_needed: bool) {
+        self.keys.lock().is_key_needed = is_key_needed;
     }
 
     fn create_context(
@@ -315,11 +315,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (home, keyring) = create_keyring(&directory);
         let key = keyring.derive_certificate_key();
-        for is_candidate in [true, false] {
-            keyring.set_candidate(is_candidate);
-            assert_eq!(keyring.delete_certificate_key().unwrap(), !is_candidate);
+        for is_key_needed in [true, false] {
+            keyring.set_key_needed(is_key_needed);
+            assert_eq!(keyring.delete_certificate_key().unwrap(), !is_key_needed);
             let stored_key = home.read_member_keys().unwrap().secrets.derive_certificate_key();
-            assert_eq!(stored_key == key, is_candidate);
+            assert_eq!(stored_key == key, is_key_needed);
         }
     }
 

@@ -147,6 +147,12 @@ impl ControlState {
             .map(|descriptor| &descriptor.content)
     }
 
+    /// Returns whether `id` is a member, or a passed proposal adds it.
+    pub fn is_member_or_candidate(&self, id: &MemberId) -> bool {
+        self.members.find_by_id(id).is_some()
+            || self.iter_candidates().any(|it| it.identity_key.0 == id.0)
+    }
+
     fn start_change(&mut self, now: LogTime) -> Option<PendingChange> {
         let (proposal, requests) = (self.plan_oldest_proposal(now), self.plan_requests(now));
         let (planned, is_proposal) = (proposal.map(|it| (it, true)).into_iter())

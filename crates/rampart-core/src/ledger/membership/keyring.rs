@@ -24,8 +24,8 @@ pub trait Keyring: Send + Sync + std::fmt::Debug {
         self.find_secrets(identity_key).filter(|it| it.derive_certificate_key() == *certificate_key)
     }
 
-    /// Tells whether a passed change names this server's keys. It deletes none meanwhile (M9).
-    fn set_candidate(&self, _is_candidate: bool) {}
+    /// Tells whether this server is a member or a candidate, which keeps its certificate key (M9).
+    fn set_key_needed(&self, _is_needed: bool) {}
 
     /// Returns this member's context in `federation`, if it holds the keys. `coin_share` is `None`
     /// for the coin of the genesis.

@@ -265,7 +265,7 @@ impl Membership {
             None => state.iter_candidates().find(|it| it.identity_key.0 == own_id.0),
         };
         // The announcement lets the change start, so it promises both keys.
-        keyring.set_candidate(descriptor.is_some());
+        keyring.set_key_needed(state.is_member_or_candidate(&own_id));
         self.candidate_secrets = descriptor
             .and_then(|it| keyring.find_signing_secrets((&it.identity_key, &it.certificate_key)));
         let create_participant = |change_id, configuration: &Configuration| {

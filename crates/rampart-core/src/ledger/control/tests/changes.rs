@@ -87,6 +87,20 @@ fn passed_proposal_outlasts_its_proposer_from_version_9() {
 }
 
 #[test]
+fn joiner_needs_its_keys_without_a_gap_from_the_vote_to_its_removal() {
+    let (mut log, descriptor) = (TestLog::new(10), create_descriptor(1, "joiner"));
+    let id = MemberId(descriptor.content.identity_key.0);
+    log.pass_proposal(0, [Action::Add(descriptor.clone())]);
+    assert!(log.state.is_member_or_candidate(&id));
+    log.announce_key(&descriptor, None);
+    log.activate_change();
+    log.pass_proposal(0, [Action::Remove(id)]);
+    assert!(log.state.is_member_or_candidate(&id));
+    log.activate_change();
+    assert!(!log.state.is_member_or_candidate(&id));
+}
+
+#[test]
 fn request_that_copies_a_descriptor_is_void_and_the_original_proceeds() {
     let mut log = TestLog::new(4);
     let descriptor = create_descriptor(1, "other name");
