@@ -32,6 +32,9 @@ can give it to a server whose log has not reached that resume, which took a faul
 | Each founder announces its own entry of `peers` | The first guess. It misses a founder that is down until the others have left, which is one mode of core-11. It also publishes a possibly private address for ever, and makes other founders bypass the routes in their `peers` |
 | Members announce each other's addresses in the log | Rejected. It changes the execution, so it would wait for the activation of protocol 9 |
 | Send all addresses in each handshake | Rejected by calculation: 22 KB on each link at 400 members, or 9 MB for each server at each start |
-| Ask one linked peer at a time, only for the servers that have no configured or announced address | **Chosen** (M15). A federation of founders sends nothing, and dormancy does not matter |
+| Ask one linked peer at a time, only for the servers that have no configured or announced address | **Chosen** (M15). A federation of founders with a quorum sends nothing, and dormancy does not matter |
 
-The first version of the hints was a queue, from which one faulty member could push out the only true address of an absent founder. Now each peer has one slot for each server, and an address that two have named stays.
+A plain queue of hints would let one faulty member push out the only true address of an absent founder. So each peer has one slot for each server, and an address that two have named stays.
+
+The first version asked only for missing addresses, and left outdated ones to the log, which a server can download from a single peer. That guess was wrong for three of four servers that move at once:
+each linked to the fourth, none had a quorum, and so none could announce. A request now states the sender's `public_address`, and a server without a quorum also asks for the servers that it cannot reach.

@@ -11,4 +11,4 @@ A server that reaches nobody names the command that helps.
 
 **Tests.** `member_changes::returns`, `member_changes::keys::a_queued_rotation_keeps_its_keys_and_takes_a_later_address` and `membership::addresses::tests`.
 
-**Cost.** Two messages of protocol 9, which need no activation, and the file `addresses.json`, which 0.4.0 ignores. A joiner's requests slow down to one in 512 s, and founders send none. Each wrong address takes its turn in the dials.
+**Cost.** Two messages of protocol 9, which need no activation, and the file `addresses.json`, which 0.4.0 ignores. A joiner's requests slow down to one in 512 s, and founders send none. Without a quorum, each server sends one in 4 s. Each wrong address takes its turn in the dials.

@@ -8,6 +8,6 @@ Fixed. A model found it by reading, with the missing advice below.
 
 **Fix.** It reuses them only if the log has their request, and deletes them after a refusal. After an unknown outcome they stay until the next command. Errors of the server name `--server`.
 
-**Test.** `member_changes::keys::a_rotation_uses_new_keys_and_a_refused_one_leaves_none`. Its check of the advice uses a server that is down, not an excluded one.
+**Test.** `member_changes::keys::a_rotation_uses_new_keys_and_a_refused_one_leaves_none`. Its check of the advice uses a server that is down. An excluded one was checked once, with a second process.
 
 **Cost.** None.

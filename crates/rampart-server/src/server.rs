@@ -351,9 +351,8 @@ fn start_ledger(
     let ledger_config = LedgerConfig {
         keyring: handle.0.keyring.clone().map(|keyring| keyring as _),
         known_transitions,
-        known_addresses: handle
-            .get_member_id()
-            .map(|id| home.read_known_addresses(&context.federation, (id, handle.get_config()))),
+        known_addresses: (!handle.uses_upstreams())
+            .then(|| home.read_known_addresses(&context.federation, handle.get_config())),
         history_bytes_per_second: handle
             .get_config()
             .get_history_bytes_per_second(context.federation.committee),

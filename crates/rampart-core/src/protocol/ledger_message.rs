@@ -165,6 +165,23 @@ pub enum CoinStep {
     Disclosures(Vec<(ServerIndex, BlsSignature)>),
 }
 
+/// The servers whose addresses the sender lacks, or cannot reach.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AddressRequest {
+    pub ids: Vec<MemberId>,
+    /// The sender's `public_address`, which it cannot announce without a quorum.
+    pub public_address: Option<String>,
+}
+
+/// One `HOST:PORT` of the server with `id`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AddressHint {
+    pub id: MemberId,
+    pub address: String,
+    /// Whether that server has named it for all peers. Otherwise it may be a private route.
+    pub is_public: bool,
+}
+
 /// A message between ledger machines.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -218,10 +235,10 @@ pub enum LedgerMessage {
     OldEntries { range: PositionRange, chunk: Box<LogChunk> },
     /// Answers [`DataRequest::Fragments`]. Many peers get one request, so the requester tracks it apart.
     Fragments(Box<FragmentReply>),
-    /// Asks for the addresses of these servers (M15).
-    AddressRequest(Vec<MemberId>),
-    /// Answers `AddressRequest`, with a `HOST:PORT` of each server for which the sender has one.
-    Addresses(Vec<(MemberId, String)>),
+    /// Asks for the addresses of servers (M15).
+    AddressRequest(AddressRequest),
+    /// Answers `AddressRequest`, for each server of which the sender has an address.
+    Addresses(Vec<AddressHint>),
     /// Sent on each new link, after each change, and regularly.
     ShardReport(ShardReport),
 }

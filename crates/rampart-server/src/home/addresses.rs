@@ -30,12 +30,11 @@ impl Home {
     pub(crate) fn read_known_addresses(
         &self,
         federation: &Federation,
-        (own_id, config): (MemberId, &Config),
+        config: &Config,
     ) -> KnownAddresses {
         let founder_ids = federation.configuration.members.iter().map(|it| it.id);
-        let configured = (founder_ids.zip(&config.peers))
-            .chain(config.public_address.as_ref().map(|it| (own_id, it)))
-            .map(|(id, address)| (id, address.to_string()));
+        let configured =
+            founder_ids.zip(&config.peers).map(|(id, address)| (id, address.to_string()));
         let mut stored = AddressMap::new();
         for path in self.list_address_paths().iter().filter(|it| it.exists()) {
             let addresses = files::read_json::<AddressMap>(path, "file of addresses")
@@ -44,7 +43,8 @@ impl Home {
                 stored.entry(id).or_default().extend(addresses);
             }
         }
-        KnownAddresses { configured: configured.collect(), stored }
+        let public_address = config.public_address.as_ref().map(ToString::to_string);
+        KnownAddresses { public_address, configured: configured.collect(), stored }
     }
 
     /// Replaces both copies. It fails only if neither can be written, because a home may be read-only.

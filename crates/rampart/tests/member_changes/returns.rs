@@ -3,6 +3,7 @@
 use crate::federation::TestFederation;
 use crate::format_additions;
 use crate::support::{mirror::save_event, wait_until};
+use rampart_server::Config;
 use std::fs;
 
 #[test]
@@ -72,18 +73,16 @@ fn a_joiner_that_moves_returns_with_only_its_home_or_only_its_data() {
 }
 
 #[test]
-fn a_moved_founder_returns_through_the_only_member_whose_address_it_has() {
+fn servers_that_move_at_once_find_each_other_through_the_one_that_stays() {
     let mut federation = TestFederation::start_with_day_duration(4, 4, 600_000);
-    federation.kill(3);
-    for index in [1, 2] {
-        let address = federation.get_unused_address(index as u16);
-        federation.run_as(index, &format!("member set-address {address}")).expect_success();
-        federation.kill(index);
+    (1..4).for_each(|index| federation.kill(index));
+    for index in 1..4 {
+        let (home, address) =
+            (federation.get_home(index), federation.get_unused_address(index as u16));
         federation.move_server(index, address);
+        let public_address = Some(address.into());
+        home.write_config(&Config { public_address, ..home.read_config().unwrap() }).unwrap();
         federation.start_server(index);
-        (0..3).for_each(|index| _ = federation.wait_for_status(index, "state", "current"));
     }
-    federation.move_server(3, federation.get_unused_address(3));
-    federation.start_server(3);
     federation.wait_for_members(&[0, 1, 2, 3], 0);
 }

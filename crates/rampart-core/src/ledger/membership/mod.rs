@@ -23,7 +23,9 @@ use super::job::Work;
 use super::log::Log;
 use super::{DayRecordKey, LedgerConfig, LedgerOutput, LedgerStore};
 use crate::link::PeerDirectory;
-use crate::protocol::{CoinStep, LedgerReport, MemberContext, Payload};
+use crate::protocol::{
+    AddressHint, AddressRequest, CoinStep, LedgerReport, MemberContext, Payload,
+};
 use crate::{Context, Timestamp};
 use addresses::AddressBook;
 use coin::Coin;
@@ -166,15 +168,15 @@ impl Membership {
     pub fn handle_address_request(
         &mut self,
         sender: ServerIndex,
-        ids: &[MemberId],
+        request: &AddressRequest,
         effects: &mut Effects,
     ) {
         if let Some(book) = &mut self.addresses {
-            book.handle_request((sender, ids), &self.directory, effects);
+            book.handle_request((sender, request), &self.directory, effects);
         }
     }
 
-    pub fn handle_addresses(&mut self, sender: ServerIndex, addresses: Vec<(MemberId, String)>) {
+    pub fn handle_addresses(&mut self, sender: ServerIndex, addresses: Vec<AddressHint>) {
         if let Some(book) = &mut self.addresses {
             book.handle_reply((sender, addresses), &self.directory);
         }
