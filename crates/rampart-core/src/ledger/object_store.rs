@@ -26,6 +26,12 @@ pub trait ObjectStore: Send + Sync {
         Some(0)
     }
 
+    /// Returns whether a location of the store has never been listed, so that an object which reads as
+    /// missing may exist. It does not block.
+    fn has_unlisted_location(&self) -> bool {
+        false
+    }
+
     /// Runs `operation` while no other thread or process runs one on this store.
     fn run_locked(&self, _operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
         Err(io::Error::new(io::ErrorKind::Unsupported, "the object store has no lock"))

@@ -14,6 +14,7 @@ pub use history::HistorySource;
 pub use shards::ShardLocations;
 pub use url::{StoreUrl, UploadSettings};
 
+use crate::handle::SharedState;
 use crate::pool::Priority;
 use crate::{Home, ServerHandle};
 use anyhow::{Context as _, Result};
@@ -21,7 +22,7 @@ use ownership::StoreOwner;
 use parking_lot::Mutex;
 use rampart_storage::{FileDisk, LogStore};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, sync::Weak, time::Duration};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -86,6 +87,23 @@ impl RetryDelay {
     }
 }
 
+impl shards::CertifiedShards for Weak<SharedState> {
+    fn count_sealed_segments(&self) -> Option<u64> {
+        let state = ServerHandle(self.upgrade()?).get_control_state()?;
+        Some(state.get_seals().get_sealed_segment_count())
+    }
+
+    fn list_own_indexes(&self) -> Option<Vec<u16>> {
+        let handle = ServerHandle(self.upgrade()?);
+        let state = handle.get_control_state()?;
+        let configuration = state.get_configuration();
+        let member = handle.get_member_id().and_then(|id| configuration.find_member(&id));
+        Some(
+            member.map_or(&[][..], |it| configuration.assignment.get_fragment_indexes(it)).to_vec(),
+        )
+    }
+}
+
 /// Starts the threads that the settings need. They are not joined, and no failure of theirs halts
 /// the server.
 pub(crate) fn start_stores(
@@ -106,12 +124,7 @@ pub(crate) fn start_stores(
         (StoreOwner { federation_id, member_id, purpose }, upload.clone())
     };
     let disk = Arc::new(FileDisk::open_unlocked(&home.get_data_directory())?);
-    let shared = Arc::downgrade(&handle.0);
-    let count_sealed_segments = move || {
-        let state = ServerHandle(shared.upgrade()?).get_control_state()?;
-        Some(state.get_seals().get_sealed_segment_count())
-    };
-    let locations = ShardLocations::open(disk, Box::new(count_sealed_segments))
+    let locations = ShardLocations::open(disk, Box::new(Arc::downgrade(&handle.0)))
         .context("cannot read the list of shard stores")?;
     if shard_url.is_some() || locations.has_remotes() {
         let report = handle.0.health.shard_store.clone();

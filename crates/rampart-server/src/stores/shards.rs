@@ -18,7 +18,7 @@ use rampart_core::ledger::{ObjectStore, ObjectWriter, sealing::ShardStore};
 use rampart_storage::checksum::read_sealed_file;
 use rampart_storage::{DirectoryStore, Disk, FileDisk, ZeroFillDisk};
 use reserve::ReservingStore;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeSet, io, ops::Range, sync::Arc, time::Duration};
 
 /// Lists the URL and the marker of each store that may have shards.
@@ -28,7 +28,19 @@ const MOVING_SUFFIX: &str = ".moving";
 /// The longest wait of a call for the first listing of the stores.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 
-type SealedSegmentCounter = Box<dyn Fn() -> Option<u64> + Send + Sync>;
+/// What the control state says about the shards. The results are `None` until the start has restored it.
+pub(crate) trait CertifiedShards: Send + Sync {
+    fn count_sealed_segments(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns the assigned fragment indexes, which are none unless this server is a member.
+    fn list_own_indexes(&self) -> Option<Vec<u16>> {
+        None
+    }
+}
+
+impl CertifiedShards for () {}
 
 /// The shards of one server. Clones share their state.
 #[derive(Clone)]
@@ -39,8 +51,9 @@ struct Shared {
     local: Arc<dyn ObjectStore>,
     /// Takes the shards that would otherwise be elsewhere.
     reserving_local: Arc<dyn ObjectStore>,
-    /// Returns the number of sealed segments, once that is known.
-    count_sealed_segments: SealedSegmentCounter,
+    certified: Box<dyn CertifiedShards>,
+    /// Whether the store of `shard_store_url` has yet to be listed.
+    is_target_unlisted: AtomicBool,
     state: Mutex<State>,
     signal: Condvar,
     /// `State::revision`, or 0 during an outage. The ledger's thread reads it, and `state` is held during fsyncs.
@@ -114,7 +127,7 @@ impl ShardLocations {
     /// Reads the list of stores in the data directory `disk`. It makes no request.
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
-        count_sealed_segments: SealedSegmentCounter,
+        certified: Box<dyn CertifiedShards>,
     ) -> io::Result<Self> {
         let rows = read_store_list(disk.clone())?;
         let build_remote = |(url, marker): (String, String)| {
@@ -134,7 +147,8 @@ impl ShardLocations {
             disk,
             local,
             reserving_local,
-            count_sealed_segments,
+            certified,
+            is_target_unlisted: AtomicBool::new(false),
             state: state.into(),
             signal: Condvar::new(),
             revision: AtomicU64::new(0),
@@ -146,7 +160,7 @@ impl ShardLocations {
 
     /// Opens the shards for another process than their server, and lists the stores once.
     pub fn open_beside_server(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let this = Self::open(disk, Box::new(|| None))?;
+        let this = Self::open(disk, Box::new(()))?;
         let mut state = this.0.state.lock();
         for Remote { url, marker, listing, .. } in &mut state.remotes {
             let mut list_store = || {
@@ -260,7 +274,8 @@ impl Shared {
         }
         // The log has the entries of an unsealed segment, so sealing computes its shard again
         // instead of waiting for the end of an outage.
-        let counts = ShardStore::parse_segment_index(name).zip((self.count_sealed_segments)());
+        let counts =
+            ShardStore::parse_segment_index(name).zip(self.certified.count_sealed_segments());
         let is_unsealed = counts.is_some_and(|(index, sealed_count)| index >= sealed_count);
         if is_unsealed && self.state.lock().is_started && !self.is_reachable() {
             return Ok(None);
@@ -350,6 +365,10 @@ impl ObjectStore for ShardLocations {
 
     fn get_revision(&self) -> Option<u64> {
         Some(self.0.revision.load(Relaxed)).filter(|it| *it > 0)
+    }
+
+    fn has_unlisted_location(&self) -> bool {
+        self.0.is_target_unlisted.load(Relaxed)
     }
 
     fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {

@@ -70,7 +70,11 @@ fn every_member_counts_one_that_lacks_shards_also_across_restarts() {
         }
         for server in 0..4 {
             let members_without_shards = ServerSet::from_iter([ServerIndex(3)]);
-            let expected = ShardStatus { is_awaiting_shards: server == 3, members_without_shards };
+            let expected = ShardStatus {
+                is_awaiting_shards: server == 3,
+                members_without_shards,
+                ..Default::default()
+            };
             assert_eq!(federation.get_shard_status(server), expected);
         }
     }

@@ -6,7 +6,7 @@ use rampart_storage::Disk;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, MemberChanges, Scenario, Simulation, run_scenario};
 use rampart_types::api::{DiskLimit, PruningWait};
-use rampart_types::{Committee, Position, ServerIndex, ServerSet};
+use rampart_types::{Committee, ErasureTarget, Position, ServerIndex, ServerSet};
 use rayon::prelude::*;
 
 pub fn create_pruning_scenario(server_count: usize) -> Scenario {
@@ -213,8 +213,10 @@ fn the_shard_counts_change_together_with_the_members() -> TestResult {
         let server = servers.iter().find(|it| has_switched(&simulation, *it)).unwrap();
         // Each shard needs 171 indexes instead of 114. That is no loss.
         let status = &get_view(&simulation, server.0).ledger;
-        assert!(status.storage.missing_shard_count + status.storage.unchecked_shard_count > 0);
-        assert_eq!(status.shards, Default::default());
+        assert!(status.storage.missing_shard_count + status.storage.unchecked_shard_count >= 3);
+        assert!(
+            !status.shards.is_awaiting_shards && status.shards.members_without_shards.is_empty()
+        );
         servers.remove(server);
     }
     Ok(())
@@ -309,4 +311,49 @@ fn events_are_saved_and_a_shard_is_repaired_beside_floods_of_old_reads() -> Test
     save_event(&mut simulation, 0)?;
     simulation.converge()?;
     Ok(())
+}
+
+#[test]
+fn a_returning_member_keeps_the_unchanged_stripes_if_the_changed_one_is_lost() -> TestResult {
+    let mut simulation = Simulation::new(create_pruning_scenario(4).with_erasure_policy(0, 10))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+    let entries = simulation.get_checker().get_entries().iter();
+    let target = entries.filter_map(ErasureTarget::from_entry).next().unwrap();
+    simulation.crash_server(ServerIndex(3), CrashKind::Kill);
+    simulation.submit_order(ServerIndex(0), &[target], 2);
+    let list_shards = |it: &Simulation, server| {
+        let names = it.get_disk(ServerIndex(server)).list_files().unwrap().into_keys();
+        Vec::from_iter(names.filter(|name| name.starts_with("shard-0-")))
+    };
+    let is_replaced =
+        |it: &Simulation, server| !list_shards(it, server).contains(&"shard-0-0".to_owned());
+    simulation.run_until("the new generation is sealed", |it| {
+        (0..3).all(|server| is_replaced(it, server))
+    })?;
+    for server in 1..3 {
+        let names = list_shards(&simulation, server);
+        names
+            .iter()
+            .for_each(|it| simulation.get_disk(ServerIndex(server)).remove_file(it).unwrap());
+    }
+    simulation.start_server(ServerIndex(3))?;
+    simulation.run_until("server 3 has removed the erased body", |it| is_replaced(it, 3))?;
+    let position = Position(simulation.list_segments()[0].end as u64);
+    assert!(position > target.position + 8, "the segment has no other stripe");
+    for _ in 0..100 {
+        if simulation.read_position(ServerIndex(0), position)? {
+            return Ok(());
+        }
+        run_rounds(&mut simulation, 1)?;
+    }
+    panic!("position {position} is lost");
+}
+
+#[test]
+fn a_lost_stripe_does_not_block_a_handover() -> TestResult {
+    let mut simulation = Simulation::new(create_changing_scenario(5))?;
+    wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+    (1..4).for_each(|it| simulation.get_disk(ServerIndex(it)).remove_file("shard-0-0").unwrap());
+    simulation.change_members(build_set(1..5));
+    wait_for_configuration(&mut simulation, 1, true)
 }

@@ -154,12 +154,15 @@ fn read_fragments(
     {
         return Ok(Outcome::default());
     }
+    let is_listed = !stores.shards.shards.has_unlisted_location();
     let own_fragments = match request.selection {
         FragmentSelection::Computed { .. } if member_indexes.is_empty() => None,
         FragmentSelection::Computed { .. } => return Ok(Outcome::NeedsStripe(stripe_length)),
         _ => read_own_fragments(stores, &stored, descriptor.row_index)?,
     };
-    let Some(own_fragments) = own_fragments else { return Ok(Outcome::default()) };
+    let Some(own_fragments) = own_fragments else {
+        return Ok(if is_listed { Outcome::default() } else { Outcome::build_unknown() });
+    };
     let read_bytes = max_reply_bytes.min(own_fragments.iter_indexes().len() * fragment_length);
     let FragmentSelection::Stored { first_index } = request.selection else {
         let fragments = own_fragments.select_fragments(|it| member_indexes.contains(&it));

@@ -121,7 +121,8 @@ impl ShardRebuild {
                 // These fragments and those of a returning server may still decode the stripe.
                 None if slot.has_old_fragments => return Ok(RebuildProgress::LostStripe(position)),
                 None => {
-                    self.writer.append_lost_stripe(&slot.descriptor.row)?;
+                    self.writer
+                        .append_lost_stripe(&self.stored.table, slot.descriptor.row_index)?;
                     self.lost_position.get_or_insert(position);
                 }
             }

@@ -3,7 +3,9 @@
 use super::Scope;
 use crate::protocol::{LedgerMessage, ShardReport};
 use crate::{LinkEvent, Timestamp};
-use rampart_types::{Committee, DECODING_FRAGMENT_COUNT, ServerIndex, ServerSet};
+use rampart_types::{
+    Committee, ConfigurationNumber, DECODING_FRAGMENT_COUNT, ServerIndex, ServerSet,
+};
 use std::time::Duration;
 
 /// A report is repeated this often, because a link may drop it.
@@ -14,7 +16,9 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 pub struct ShardStatus {
     /// Whether this member counts as a lost disk until it has its shards, and so is not `current`.
     pub is_awaiting_shards: bool,
-    /// By their indexes in the active configuration, including this one.
+    /// The active configuration. The status is published when it changes, with the new counts of shards.
+    pub configuration_number: ConfigurationNumber,
+    /// By their indexes in that configuration, including this one.
     pub members_without_shards: ServerSet,
 }
 
@@ -97,7 +101,11 @@ impl ShardReports {
             copy_count >= committee.get_max_faulty() + 2
                 || has_slack(committee, members_without_shards.len(), silent_peers.len())
         };
-        ShardStatus { is_awaiting_shards: is_restoring && !has_slack(), members_without_shards }
+        ShardStatus {
+            is_awaiting_shards: is_restoring && !has_slack(),
+            configuration_number: scope.goal.control_state.get_configuration().number,
+            members_without_shards,
+        }
     }
 }
 

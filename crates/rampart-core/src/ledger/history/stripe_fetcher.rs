@@ -148,7 +148,7 @@ impl StripeFetcher {
 
     /// Returns whether the requested stripe that starts at `position` could not be decoded even if
     /// every member or leaving server that has not answered had its shard.
-    pub(super) fn is_stripe_lost(&self, position: Position) -> bool {
+    pub fn is_stripe_lost(&self, position: Position) -> bool {
         self.fetches.get(&position).is_some_and(|it| it.is_lost)
     }
 
@@ -259,12 +259,14 @@ impl StripeFetcher {
             (fetch.own_read, self.own_read_count) = (OwnRead::Started, self.own_read_count + 1);
             let seal = fetch.seal;
             start_job(scope.stores, scope.effects, move |_, stores| {
+                let is_listed = !stores.shards.shards.has_unlisted_location();
                 let fragments = stores.shards.read_sealed_table(&seal).and_then(|stored| {
                     stored
                         .map(|it| read_own_fragments(stores, &it, descriptor.row_index))
                         .transpose()
                 });
                 let fragments = ignore_read_error(fragments.map_err(Into::into)).flatten();
+                let fragments = fragments.filter(|it| it.is_some() || is_listed);
                 let result = fragments.map_or(OwnRead::Failed, OwnRead::Complete);
                 Step::OwnRead(OwnReadStep { seal, position, result })
             });

@@ -127,6 +127,14 @@ impl GenerationBuilder {
         Ok(())
     }
 
+    /// Leaves out the stripe of [`Self::get_required_stripe`]. `sealed` is the table of the new generation.
+    pub fn skip_stripe(&mut self, sealed: &StoredTable) -> Result<(), SealingError> {
+        self.stored.table.rows[self.row_index] = sealed.table.rows[self.row_index];
+        self.shard.append_lost_stripe(&sealed.table, self.row_index)?;
+        (self.row_index, self.is_row_damaged) = (self.row_index + 1, false);
+        Ok(())
+    }
+
     /// Durably stores the shard, and then the table.
     pub fn store_generation(mut self, stores: &HistoryStores) -> Result<(), SealingError> {
         self.stored.seal.table_digest = self.stored.table.compute_digest();

@@ -150,16 +150,17 @@ impl Resealer {
     ) -> bool {
         let Some(worker) = &mut self.worker else { return false };
         match &mut worker.input {
-            Input::None => true,
+            Input::None | Input::Unavailable => true,
             Input::SealedStripe(position) => {
                 if let Some(stripe) = fetcher.request_stripe(*position) {
                     worker.input = Input::Entries(stripe.entries.clone(), Vec::new());
                     return true;
                 }
                 let deadline = *self.stripe_deadline.get_or_insert(effects.now + STRIPE_TIMEOUT);
-                let has_expired = effects.check_deadline(deadline);
+                let has_expired =
+                    fetcher.is_stripe_lost(*position) || effects.check_deadline(deadline);
                 if has_expired {
-                    worker.cancel_builder();
+                    worker.input = Input::Unavailable;
                 }
                 has_expired
             }

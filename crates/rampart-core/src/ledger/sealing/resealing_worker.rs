@@ -24,6 +24,8 @@ pub(super) enum Input {
     None,
     /// The stripe at this position is pruned or lacks a body. Fragments reproduce it in both cases.
     SealedStripe(Position),
+    /// No peer has supplied that stripe.
+    Unavailable,
     /// The stripe's entries, and those of them whose bodies peers must supply.
     Entries(Vec<Entry>, Vec<Entry>),
 }
@@ -85,11 +87,6 @@ impl ResealingWorker {
         } else {
             self.plan_tasks(goal)
         }
-    }
-
-    /// Ends the builder, for a stripe that no peer has supplied.
-    pub fn cancel_builder(&mut self) {
-        (self.builder, self.input) = (None, Input::None);
     }
 
     fn plan_tasks(&mut self, goal: &Goal) -> Result<(), SealingError> {
@@ -179,21 +176,23 @@ impl ResealingWorker {
         Ok(stored.filter(|it| it.seal.manifest_digest == task.seal.manifest_digest))
     }
 
-    /// Returns the newest table up to `generation` that has a shard, or else the newest one.
+    /// Returns the newest table up to `generation` whose shard is complete, or else the oldest one
+    /// with a shard, or else the newest one.
     fn read_base_table(
         &self,
         task: &Task,
         generation: Position,
     ) -> Result<Option<StoredTable>, SealingError> {
-        let mut newest_table = None;
+        let mut base_table = None;
         for generation in task.table_generations.range(..=generation).rev() {
             let Some(stored) = self.read_table(task, *generation)? else { continue };
-            if self.stores.shards.read_indexes(task.seal.segment_index, *generation)?.is_some() {
-                return Ok(Some(stored));
+            match self.stores.shards.open_shard(&stored)? {
+                Some(shard) if shard.verify_last_stripe()? => return Ok(Some(stored)),
+                Some(_) => base_table = Some(stored),
+                None => _ = base_table.get_or_insert(stored),
             }
-            newest_table.get_or_insert(stored);
         }
-        Ok(newest_table)
+        Ok(base_table)
     }
 
     /// Runs before the task's builder, and once more after it has ended with any result.
@@ -252,6 +251,19 @@ impl ResealingWorker {
             (None, _) if builder.is_complete() => return builder.store_generation(&self.stores),
             (None, _) => builder.copy_stripes()?,
             (Some(_), Input::Entries(entries, _)) => builder.encode_stripe(&entries)?,
+            // Only a certified table has the row of a stripe that this server cannot encode.
+            (Some(_), Input::Unavailable) if generation != self.tasks[0].seal.generation => {
+                return Ok(());
+            }
+            // The other stripes must outlast the removal of the earlier generation.
+            (Some(_), Input::Unavailable) => {
+                let seal = self.tasks[0].seal;
+                let Some(sealed) = self.stores.shards.read_sealed_table(&seal)? else {
+                    self.tasks.pop_front();
+                    return Err(SealingError::NoGeneration(seal.segment_index));
+                };
+                builder.skip_stripe(&sealed)?
+            }
             (Some(positions), _) => {
                 let (first, result) = (*positions.start(), self.read_entries(positions));
                 let stubs = result.as_ref().map(|it| builder.list_blocking_stubs(it));

@@ -38,7 +38,8 @@ pub struct ShardWriter {
     indexes: Vec<u16>,
     /// The indexes of the stored shard when this writer started. It may drop only these.
     initial_indexes: Vec<u16>,
-    has_lost_stripe: bool,
+    /// The rows of the table, and the indexes of those that have zeros.
+    lost_stripes: (Vec<StripeRow>, Vec<usize>),
 }
 
 /// Reads the stripes of one stored shard.
@@ -85,6 +86,11 @@ fn list_generations(
 }
 
 impl ShardStore {
+    /// Returns the fragment indexes of the shard `name` in `store`. Nothing has verified them.
+    pub fn read_header(store: &dyn ObjectStore, name: &str) -> io::Result<Option<Vec<u16>>> {
+        read_header(store, name)
+    }
+
     /// Returns the segment index in the name of a shard.
     pub fn parse_segment_index(name: &str) -> Option<u64> {
         parse_object_name("shard", name).map(|it| it.0)
@@ -167,19 +173,8 @@ impl ShardStore {
 
     /// Opens the shard of `stored`.
     pub fn open_shard(&self, stored: &StoredTable) -> io::Result<Option<ShardReader>> {
-        let Seal { segment_index, generation, .. } = stored.seal;
-        let Some(indexes) = self.read_indexes(segment_index, generation)? else { return Ok(None) };
-        let proof_length =
-            FragmentSet::compute_proof_length(&indexes).expect("the indexes are valid");
-        let mut offset = encode(&indexes).len() as u64;
-        let locate_stripe = |row: &StripeRow| {
-            let start = offset;
-            offset += compute_stripe_length(&indexes, proof_length, row) as u64;
-            (*row, start..offset)
-        };
-        let stripes = stored.table.rows.iter().map(locate_stripe).collect();
-        let name = format_name("shard", segment_index, generation);
-        Ok(Some(ShardReader { store: self.shards.clone(), name, indexes, stripes }))
+        let name = format_name("shard", stored.seal.segment_index, stored.seal.generation);
+        ShardReader::open(self.shards.clone(), name, &stored.table.rows)
     }
 
     /// Starts a shard with the ascending indexes that `select_indexes` returns for the stored ones.
@@ -194,7 +189,14 @@ impl ShardStore {
         let initial_indexes = read_header(&*store, &name)?.unwrap_or_default();
         let (indexes, mut writer) = (select_indexes(&initial_indexes), store.create_object(&name)?);
         writer.append_bytes(&encode(&indexes))?;
-        Ok(ShardWriter { writer, store, name, indexes, initial_indexes, has_lost_stripe: false })
+        Ok(ShardWriter {
+            writer,
+            store,
+            name,
+            indexes,
+            initial_indexes,
+            lost_stripes: Default::default(),
+        })
     }
 }
 
@@ -209,26 +211,39 @@ impl ShardWriter {
         self.writer.append_bytes(fragments.as_bytes())
     }
 
-    /// Appends zeros for the next stripe, so that the shard can keep the other stripes.
-    pub fn append_lost_stripe(&mut self, row: &StripeRow) -> io::Result<()> {
+    /// Appends zeros for the next stripe, which is `row_index` of `table`, so that the shard can keep the other stripes.
+    pub fn append_lost_stripe(&mut self, table: &StripeTable, row_index: usize) -> io::Result<()> {
+        let row = &table.rows[row_index];
         let proof_length =
             FragmentSet::compute_proof_length(&self.indexes).expect("the indexes are valid");
-        self.has_lost_stripe = true;
+        self.lost_stripes.0.clone_from(&table.rows);
+        self.lost_stripes.1.push(row_index);
         self.writer.append_bytes(&vec![0; compute_stripe_length(&self.indexes, proof_length, row)])
     }
 
     /// Makes the shard durable and visible. Fails with [`io::ErrorKind::AlreadyExists`] if that would
-    /// drop an index that another writer has added meanwhile, because this server may have attested to it.
+    /// drop an index that another writer has added meanwhile, because this server may have attested to it,
+    /// or replace stored fragments by the zeros of a lost stripe.
     pub fn commit_shard(self) -> io::Result<()> {
-        let Self { mut writer, store, name, indexes, initial_indexes, has_lost_stripe } = self;
-        if has_lost_stripe {
+        let Self { mut writer, store, name, indexes, initial_indexes, lost_stripes } = self;
+        let (rows, lost_row_indexes) = lost_stripes;
+        if !lost_row_indexes.is_empty() {
             writer.append_bytes(&[0])?;
         }
         let is_known = |index: &u16| {
             indexes.binary_search(index).is_ok() || initial_indexes.binary_search(index).is_ok()
         };
         store.run_locked(Box::new(|| {
-            match read_header(&*store, &name)?.into_iter().flatten().find(|it| !is_known(it)) {
+            let Some(stored) = ShardReader::open(store.clone(), name.clone(), &rows)? else {
+                return writer.commit_object();
+            };
+            for row_index in lost_row_indexes {
+                if stored.read_stripes(row_index..row_index + 1)?[0].is_some() {
+                    let message = format!("another writer has added stripe {row_index} to {name}");
+                    return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
+                }
+            }
+            match stored.indexes.iter().find(|it| !is_known(it)) {
                 Some(index) => Err(io::Error::new(
                     io::ErrorKind::AlreadyExists,
                     format!("another writer has added fragment index {index} to {name}"),
@@ -240,6 +255,24 @@ impl ShardWriter {
 }
 
 impl ShardReader {
+    fn open(
+        store: Arc<dyn ObjectStore>,
+        name: String,
+        rows: &[StripeRow],
+    ) -> io::Result<Option<Self>> {
+        let Some(indexes) = read_header(&*store, &name)? else { return Ok(None) };
+        let proof_length =
+            FragmentSet::compute_proof_length(&indexes).expect("the indexes are valid");
+        let mut offset = encode(&indexes).len() as u64;
+        let locate_stripe = |row: &StripeRow| {
+            let start = offset;
+            offset += compute_stripe_length(&indexes, proof_length, row) as u64;
+            (*row, start..offset)
+        };
+        let stripes = rows.iter().map(locate_stripe).collect();
+        Ok(Some(Self { store, name, indexes, stripes }))
+    }
+
     pub fn get_indexes(&self) -> &[u16] {
         &self.indexes
     }

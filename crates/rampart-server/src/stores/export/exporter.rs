@@ -10,7 +10,7 @@ use crate::stores::{RetryDelay, StoreUrl, UploadSettings};
 use crate::stores::{ownership::StoreOwner, transfer::ObjectSink};
 use crate::{Home, ServerHandle};
 use rampart_core::ledger::{DayRecordKey, sealing::SharedLog};
-use rampart_types::api::{ConfigurationsReply, ServerState};
+use rampart_types::api::ConfigurationsReply;
 use rampart_types::{BodyPolicy, ConfigurationNumber, Day, Position};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
@@ -194,8 +194,7 @@ impl Exporter {
 
     /// A server that is behind may not know an order that the export already follows.
     fn is_current(&self) -> bool {
-        self.handle.get_label().state == ServerState::Current
-            && self.handle.get_control_state().is_some()
+        self.handle.is_log_current() && self.handle.get_control_state().is_some()
     }
 
     /// An error is one of the whole store. That of a single object is in `failures`.

@@ -6,7 +6,9 @@ use super::{
 use crate::stores::ownership::{OwnedStore, StoreOwner};
 use crate::stores::transfer::{ObjectReader, copy_object};
 use crate::stores::{RetryDelay, StoreReport, StoreUrl, UploadSettings};
+use rampart_core::ledger::sealing::ShardStore;
 use rampart_storage::checksum::write_sealed_file;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -16,6 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LISTING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A pass over an earlier store ends after this time, so that new shards do not fill `data/`.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(30);
+const CONTROL_STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct ShardMover {
     shared: Arc<Shared>,
@@ -36,6 +39,7 @@ impl ShardMover {
         report: Arc<StoreReport>,
     ) -> Self {
         let shared = locations.0.clone();
+        shared.is_target_unlisted.store(url.is_some(), Relaxed);
         Self { shared, url, owner, upload, report, target: None, listed_at: Instant::now() }
     }
 
@@ -125,6 +129,7 @@ impl ShardMover {
             remotes.insert(0, remote);
         })?;
         (self.target, self.listed_at) = (target, Instant::now());
+        self.shared.is_target_unlisted.store(false, Relaxed);
         Ok(())
     }
 
@@ -224,6 +229,14 @@ impl ShardMover {
             shared.disk.rename_file(name, moving_name)?;
             shared.disk.sync_directory()?;
         }
+        if self.has_better_copy(target, name).map_err(|error| add_url(url, error))? {
+            tracing::info!(
+                name,
+                "the store keeps its shard, because that in data/ is another member's"
+            );
+            shared.set_stored(target, name, true);
+            return shared.local.remove_object(moving_name);
+        }
         // The object may exist although the copy fails, and a removal must then find it.
         shared.set_stored(target, name, true);
         let source = ObjectReader::new(shared.local.clone(), moving_name);
@@ -232,6 +245,32 @@ impl ShardMover {
         result.map_err(|error| add_url(url, error))?;
         shared.remove_remote_copies(name, Some(&target.marker))?;
         shared.local.remove_object(moving_name)
+    }
+
+    /// Returns whether `target` has a shard `name` with more of this server's fragment indexes than
+    /// `NAME.moving`, as after a start on a copy of another member's data directory.
+    fn has_better_copy(&self, target: &OwnedStore, name: &str) -> io::Result<bool> {
+        let shared = &self.shared;
+        if !shared.find_holders(name).iter().flatten().any(|it| it.1.marker == target.marker) {
+            return Ok(false);
+        }
+        let stored = match ShardStore::read_header(&*target.objects, name) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Vec::new(),
+            result => result?.unwrap_or_default(),
+        };
+        let local =
+            ShardStore::read_header(&*shared.local, &format_moving_name(name))?.unwrap_or_default();
+        if stored.iter().all(|index| local.contains(index)) {
+            return Ok(false);
+        }
+        let own_indexes = loop {
+            match shared.certified.list_own_indexes() {
+                Some(indexes) => break indexes,
+                None => std::thread::sleep(CONTROL_STATE_POLL_INTERVAL),
+            }
+        };
+        let count_own = |it: &[u16]| it.iter().filter(|index| own_indexes.contains(index)).count();
+        Ok(own_indexes.is_empty() || count_own(&stored) > count_own(&local))
     }
 
     /// Renames `NAME.moving` to `NAME`, unless a newer shard has that name.

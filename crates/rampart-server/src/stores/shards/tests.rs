@@ -4,10 +4,23 @@ use super::*;
 use crate::stores::{UploadSettings, ownership::StoreOwner};
 use rampart_core::ledger::sealing::{ShardStore, ShardWriter};
 use rampart_storage::{FileDisk, remove_temporary_objects};
-use rampart_types::{FederationId, MemberId, Position};
+use rampart_types::fragments::encode_stripe;
+use rampart_types::{FederationId, MemberId, Position, StripeRow, StripeTable};
 use std::{fs, path::PathBuf};
 
 const SEALED_COUNT: u64 = 10;
+
+struct TestMember;
+
+impl CertifiedShards for TestMember {
+    fn count_sealed_segments(&self) -> Option<u64> {
+        Some(SEALED_COUNT)
+    }
+
+    fn list_own_indexes(&self) -> Option<Vec<u16>> {
+        Some(vec![1, 2])
+    }
+}
 
 /// A data directory, beside the directories of its stores.
 struct Fixture(tempfile::TempDir);
@@ -43,7 +56,7 @@ impl Fixture {
         owner: StoreOwner,
         store_name: Option<&str>,
     ) -> (ShardLocations, ShardMover) {
-        let locations = ShardLocations::open(disk, Box::new(|| Some(SEALED_COUNT))).unwrap();
+        let locations = ShardLocations::open(disk, Box::new(TestMember)).unwrap();
         let spool_directory = self.0.path().to_owned();
         let url =
             store_name.map(|it| format!("file://{}", self.get_path(it).display()).parse().unwrap());
@@ -292,6 +305,30 @@ fn a_slow_writer_drops_no_index_that_another_has_added() {
 }
 
 #[test]
+fn a_shard_replaces_the_stored_one_unless_it_has_fewer_of_the_own_indexes() {
+    let cases: [(&[u16], &[u16]); 4] = [
+        (&[4, 5], &[1, 2, 3]),
+        (&[2, 4], &[1, 2, 3]),
+        (&[1, 2], &[1, 2]),
+        (&[1, 2, 4], &[1, 2, 4]),
+    ];
+    for (local_indexes, expected) in cases {
+        let fixture = Fixture::new();
+        let (shards, mut mover) = fixture.fill_first_store();
+        start_writer(&build_shard_store(shards), &[1, 2, 3]).commit_shard().unwrap();
+        mover.run_pass().unwrap();
+        fs::remove_file(fixture.get_path("data/stores")).unwrap();
+        let (shards, mut mover) = fixture.start_server(Some("first"));
+        let server = build_shard_store(shards.clone());
+        start_writer(&server, local_indexes).commit_shard().unwrap();
+        assert!(shards.has_unlisted_location());
+        mover.run_pass().unwrap();
+        assert!(!shards.has_unlisted_location() && fixture.list_shards("data").is_empty());
+        assert_eq!(read_indexes(&server), expected);
+    }
+}
+
+#[test]
 fn a_rebuild_drops_only_the_indexes_that_it_has_read() {
     let fixture = Fixture::new();
     let server = build_shard_store(fixture.fill_first_store().0);
@@ -334,4 +371,19 @@ fn an_import_does_not_commit_the_incomplete_shard_of_a_restarted_server() {
     let _incomplete_writer = start_writer(&server, &[3]);
     check_error(import_writer.commit_shard(), "cannot rename");
     assert_eq!(read_indexes(&server), [1]);
+}
+
+#[test]
+fn the_zeros_of_a_lost_stripe_do_not_replace_fragments_that_an_import_has_added() {
+    let fixture = Fixture::new();
+    let server = build_shard_store(fixture.fill_first_store().0);
+    let (fragment_root, fragments) = encode_stripe(b"entries", &[1, 2]);
+    let row = StripeRow { subtree_root: Default::default(), fragment_root, byte_count: 7 };
+    let table = StripeTable { previous_frontier: Default::default(), rows: vec![row] };
+    let [mut first_repair, mut second_repair] = [(); 2].map(|()| start_writer(&server, &[1, 2]));
+    first_repair.append_lost_stripe(&table, 0).and(first_repair.commit_shard()).unwrap();
+    let mut import = start_writer(&fixture.start_import(), &[1, 2]);
+    import.append_stripe(&fragments).and(import.commit_shard()).unwrap();
+    second_repair.append_lost_stripe(&table, 0).unwrap();
+    check_error(second_repair.commit_shard(), "has added stripe 0 to shard-7-0");
 }
