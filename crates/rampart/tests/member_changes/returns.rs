@@ -24,6 +24,17 @@ fn servers_that_know_no_current_key_return_and_join() {
 }
 
 #[test]
+fn init_names_the_missing_page_of_the_chain() {
+    let federation = TestFederation::start(1, 1);
+    let page = r#"{"configuration_number": 3, "configurations": []}"#;
+    fs::write(federation.cluster.get_directory().join("chain.json"), page).unwrap();
+    let options = "--address 127.0.0.1:1 --genesis genesis.json --configurations chain.json";
+    let result = federation.run_as(1, &format!("init --name other {options}"));
+    assert_eq!(result.exit_code, Some(0), "{}", result.stderr);
+    assert!(result.stderr.contains("/v1/configurations?after=0"), "{}", result.stderr);
+}
+
+#[test]
 fn the_last_founder_returns_to_members_that_have_never_linked_to_it() {
     let mut federation = TestFederation::start_with_day_duration(4, 7, 600_000);
     federation.kill(3);

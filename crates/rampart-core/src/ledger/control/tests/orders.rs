@@ -193,6 +193,13 @@ fn a_passed_change_of_the_policy_suspends_enactments_after_it_has_lost_its_quoru
 }
 
 #[test]
+#[should_panic(expected = "known issue ops-31")]
+fn a_passed_change_of_the_policy_outlasts_its_proposer_under_version_8() {
+    let (log, _) = reopen_cancellation(8, start_removal_of_proposer);
+    assert!(log.state.is_enactment_suspended(), "known issue ops-31");
+}
+
+#[test]
 fn no_votes_end_the_suspension_and_a_proposal_that_cannot_have_passed_starts_none() {
     let (mut log, id) = reopen_cancellation(9, start_addition);
     [0, 3].into_iter().for_each(|voter| _ = log.cast_vote(voter, id, false));
