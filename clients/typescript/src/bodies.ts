@@ -26,15 +26,26 @@ export function classifyBody(federation: Federation, entry: Entry): BodyStatus {
   return dropsBody(federation, entry) ? "erased" : "withheld";
 }
 
+const createStub = ({ event, ...entry }: EventEntry): EventEntry => ({ ...entry, event: { ...event, body: null, body_length: event.body!.length / 2 } });
+
 /** Returns `entry` as the log has it, which is without a body that the federation drops. */
 export function dropBody(federation: Federation, entry: EventEntry): EventEntry {
-  const { event } = entry;
-  return event.body && dropsBody(federation, entry) ? { ...entry, event: { ...event, body: null, body_length: event.body.length / 2 } } : entry;
+  return entry.event.body && dropsBody(federation, entry) ? createStub(entry) : entry;
+}
+
+/** Like `dropBody`, for the receipt of a submission. That has no proof of an order, without which an erased event's stub would not verify. */
+export function dropRejectedBody(federation: Federation, entry: EventEntry): EventEntry {
+  return entry.event.body && dropsRejectedBody(federation, entry) ? createStub(entry) : entry;
+}
+
+/** Returns the stubs among `entries` that are not final. */
+export function listWithheldStubs(federation: Federation, entries: Entry[]): Entry[] {
+  return entries.filter((entry) => classifyBody(federation, entry) === "withheld");
 }
 
 /** Returns the stubs among `entries` that no verified rule or order explains. */
 export function listUnexplainedStubs(federation: Federation, entries: Entry[]): Entry[] {
-  return entries.filter((entry) => classifyBody(federation, entry) === "withheld" && !federation.orders.isApproved(entry));
+  return listWithheldStubs(federation, entries).filter((entry) => !federation.orders.isApproved(entry, (position) => federation.hasPolicyChangeAfter(position)));
 }
 
 export function createWithheldError({ position }: Entry): VerificationError {

@@ -1,6 +1,6 @@
 // The binary form of a submission, and the frames of its reply.
 
-import { dropBody } from "./bodies.js";
+import { dropRejectedBody } from "./bodies.js";
 import { ByteWriter } from "./bytes.js";
 import { ByteReader, defineEnum, defineList, defineOption, defineStruct, U8, U16, U32, U64, type ValueOf } from "./codec.js";
 import { ApiError, requireCondition } from "./errors.js";
@@ -89,7 +89,7 @@ export function* verifyGroupInSteps(federation: Federation, group: NonNullable<F
     if (signature) verifyEventSignature(federation, entry.event);
     requireCondition(position > (entries.at(-1)?.position ?? 0), "malformed", "placements are not in ascending position");
     checkPlacement(entry, certificate);
-    entries.push(dropBody(federation, entry));
+    entries.push(dropRejectedBody(federation, entry));
     leaves.push({ index: position - 1, hash: computeLeafHash(entry) });
     yield;
   }

@@ -1,7 +1,7 @@
 import { createWithheldError, StubSenders } from "./bodies.js";
 import { defineHex, parseObject, U32, U64 } from "./codec.js";
-import { DeliveredLog, getEpoch } from "./continuity.js";
-import { ApiError, describeValue, requireCondition } from "./errors.js";
+import { DeliveredLog } from "./continuity.js";
+import { ApiError, describeValue, hasReason, requireCondition } from "./errors.js";
 import { type Account, countWorkBits, type EventContent, findNonce, verifyEvent } from "./event.js";
 import type { Federation } from "./federation.js";
 import { FeedReader } from "./feed.js";
@@ -167,16 +167,32 @@ export class Client {
   }
 
   /**
-   * Returns the verified receipt of an event. Undefined has no proof, and includes a pending event, so it never makes it safe to sign the event anew.
+   * Returns the verified receipt of an event. Undefined is the word of `f + 1` servers with the whole log, or of all listed ones. It includes a pending event,
+   * so it never makes it safe to sign the event anew. With fewer such servers the call throws an `ApiError`, with the code `history_pruned` if that is the cause.
    * Its entry may be a stub. That of a withheld body needs `f + 1` servers, or all listed ones.
    */
   async fetchEvent(id: string): Promise<Receipt<EventEntry> | undefined> {
-    const expectedId = defineHex(32).parse(id, "id");
-    return this.findReceipt((entry): entry is EventEntry => entry.id === expectedId && "event" in entry, async (url, signal) => {
-      const reply = await this.servers.sendRequest(url, `/v1/events/${expectedId}`, { signal });
-      if (reply.status === 202) throw new ApiError(202, "not_found", "the event is pending", 0, reply.state);
-      return { state: reply.state, json: parseReply(reply.body).receipt };
+    const [expectedId, absenceUrls] = [defineHex(32).parse(id, "id"), new Set<string>()];
+    let prunedError: ApiError | undefined;
+    const requestReceipt = async (url: string, signal: AbortSignal) => {
+      try {
+        const reply = await this.servers.sendRequest(url, `/v1/events/${expectedId}`, { signal });
+        if (reply.status === 202) throw new ApiError(202, "not_found", "the event is pending", 0, reply.state);
+        return { state: reply.state, json: parseReply(reply.body).receipt };
+      } catch (error) {
+        if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+        const { state, firstIndexedPosition: position = 1 } = error;
+        if (position > 1) throw (prunedError = new ApiError(503, "history_pruned", `${url} cannot search the entries before position ${position}; list archives`, 0, state, position));
+        if (state === "current") absenceUrls.add(url);
+        throw error;
+      }
+    };
+    const receipt = await this.findReceipt((entry): entry is EventEntry => entry.id === expectedId && "event" in entry, requestReceipt).catch((error: unknown) => {
+      throw hasReason(error, "conflict") || hasReason(error, "withheld") ? error : (prunedError ?? error);
     });
+    const witnessCount = Math.min(this.federation.maxFaultyCount + 1, this.servers.urls.length);
+    if (receipt || absenceUrls.size >= witnessCount) return receipt;
+    throw prunedError ?? new ApiError(503, "unavailable", `only ${absenceUrls.size} of ${witnessCount} required servers report that the event is absent`);
   }
 
   /** Returns the verified receipt of the `day_end` entry of `day`, or undefined until it has ended. */
@@ -191,7 +207,10 @@ export class Client {
     });
   }
 
-  /** Returns the first `limit` verified entries that match `query`, or all up to its end. A server could omit a match. */
+  /**
+   * Returns the first `limit` verified entries that match `query`, or all up to its end. While fewer than `f + 1` servers answer the filter, it reads all entries.
+   * After 32 such pages it returns what it has, with `isComplete` false. Throws a `RollbackError` if the log of `query.cursor` was rolled back.
+   */
   fetchEntries(query: EntryQuery): Promise<Matches> {
     return new MatchReader(this.federation, this.servers, this.positionTracker).fetchEntries(query);
   }
@@ -237,22 +256,24 @@ export class Client {
     request: (url: string, signal: AbortSignal) => Promise<{ state: string | undefined; json: unknown }>,
   ): Promise<Receipt<E> | undefined> {
     const [{ positionTracker }, stubSenders] = [this, new StubSenders(this.federation, this.servers.urls.length)];
+    const requestTime = positionTracker.startConfirmation();
     let withheldError: Error | undefined;
     const result = await this.findValue(async (url, signal) => {
       const { state, json } = await request(url, signal);
-      const { entry, proof, certificate } = await positionTracker.verifyReceipt(url, json, signal);
+      const receipt = await positionTracker.verifyReceipt(url, json, signal);
+      const { entry, certificate } = receipt;
       requireCondition(isExpected(entry), "id", "the receipt is for another entry");
       runSteps(positionTracker.recordCertificate(certificate));
       await positionTracker.updateBodyPolicy(url, [entry], signal);
       if (stubSenders.findUnconfirmedStub(url, [entry])) throw (withheldError = createWithheldError(entry));
-      return { state, receipt: { entry, proof, certificate } };
+      return { state, receipt: { ...receipt, entry } };
     });
     // The stub has proven that the event is saved.
     if (!result && withheldError) throw withheldError;
     if (!result) return undefined;
     // This poll follows the race, in which a false absence would outlast it.
-    await positionTracker.confirmEpoch(result.state);
-    return getEpoch(result.receipt.certificate.checkpoint) < positionTracker.getKnownEpoch() ? this.findReceipt(isExpected, request) : result.receipt;
+    await positionTracker.confirmEpoch(requestTime, result.state);
+    return positionTracker.isAcceptable(result.receipt.certificate) ? result.receipt : this.findReceipt(isExpected, request);
   }
 
   /**

@@ -81,11 +81,21 @@ export class DeliveredLog {
     requireEpoch(checkpoint, epoch);
     const otherRoot = checkpoint.log_size === position ? checkpoint.log_root : computeRoot?.(position);
     const isConflict = checkpoint.log_size < position ? checkpoint.commit_index > this.commitIndex : (otherRoot ?? logRoot) !== logRoot;
-    if (!isConflict) return undefined;
+    return isConflict ? this.createRollbackError(this.cursor, certificate) : undefined;
+  }
+
+  /** Returns an error if this log has the transition at `position`, which the later epoch of `certificate` lacks. */
+  findVoidTransition({ position, certificate }: { position: number; certificate: Certificate }): RollbackError | undefined {
+    const { cursor } = this;
+    return cursor && cursor.position >= position && cursor.epoch < getEpoch(certificate.checkpoint) ? this.createRollbackError(cursor, certificate) : undefined;
+  }
+
+  private createRollbackError(cursor: Cursor, certificate: Certificate): RollbackError {
+    const [{ checkpoint }, { position, epoch }] = [certificate, cursor];
     const message =
       `the log was rolled back: its ${checkpoint.log_size} entries in epoch ${getEpoch(checkpoint)} do not extend the log that was read up to ` +
       `position ${position} in epoch ${epoch}; discard what was derived from it, and resume from an earlier cursor or from position 1`;
-    return new RollbackError(message, formatCursor(this.federation, this.cursor), certificate);
+    return new RollbackError(message, formatCursor(this.federation, cursor), certificate);
   }
 
   /** Records a page without a conflict, whose certificate is verified. An empty one counts only if `isStartCertificate`. */

@@ -15,6 +15,7 @@ export type VerificationReason =
   | "inclusion"
   | "withheld"
   | "order"
+  | "superseded"
   | "bitmap_size"
   | "unknown_signer"
   | "too_few_signers"
@@ -48,12 +49,14 @@ export class ApiError extends Error {
     readonly retryAfterMs = 0,
     /** The state in the server's label. */
     readonly state?: string,
+    /** The first position that the server stores and searches, if the answer depends on it. */
+    readonly firstIndexedPosition?: number,
   ) {
     super(message);
   }
 }
 
-/** A quorum has certified a log that lacks entries which a feed has delivered. The feed has ended. */
+/** A quorum has certified a log that lacks entries which a feed or a filtered read has covered. A feed has then ended. */
 export class RollbackError extends Error {
   override readonly name = "RollbackError";
 

@@ -3,6 +3,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
 import { defineList, parseObject, rejectFailureReport, TEXT, U8, U64 } from "./codec.js";
 import { applyChange, computeNextDigest, type Configuration, TRANSITION, type Transition } from "./configuration.js";
+import { getEpoch, isEpochStart } from "./continuity.js";
 import { requireCondition, VerificationError } from "./errors.js";
 import { type Certificate, CHECKPOINT, type Checkpoint, type Quorum, SERVERS } from "./formats.js";
 import { type Genesis, selectGenesisCodec } from "./genesis.js";
@@ -39,9 +40,9 @@ export class Federation {
   readonly committeeDigest: string;
   /** The erasure orders that have been verified with this object. */
   readonly orders = new KnownOrders();
-  private readonly configurations: Configuration[];
+  private configurations: Configuration[];
   /** Element `i` leads from configuration `i` to `i + 1`. */
-  private readonly transitions: Transition[] = [];
+  private transitions: Transition[] = [];
   /** Once it is set, no certificate verifies. */
   private conflict?: VerificationError;
   /** Filled on first use, because decoding a key takes milliseconds. */
@@ -105,9 +106,94 @@ export class Federation {
     yield* this.verifyCertificateInSteps(certificate, previous);
     const knownCheckpoint = this.transitions[number - 1]?.certificate.checkpoint;
     if (knownCheckpoint && isSameCommit(knownCheckpoint, checkpoint)) return;
-    if (knownCheckpoint) throw (this.conflict = new VerificationError("conflict", `a quorum has certified two different transitions to configuration ${number}`));
+    if (knownCheckpoint) throw this.recordConflict(number);
     this.configurations.push(applyChange(previous, change));
     this.transitions.push(transition);
+  }
+
+  /** Stops all verification, because a quorum has contradicted the transition to configuration `number`. */
+  recordConflict(number: number): VerificationError {
+    const advice = "if a resume has voided that transition, start again without the stored chain";
+    return (this.conflict ??= new VerificationError("conflict", `a quorum has certified both the transition to configuration ${number} and a log without it; ${advice}`));
+  }
+
+  /** Throws after `recordConflict`. */
+  checkConflict(): void {
+    if (this.conflict) throw this.conflict;
+  }
+
+  /** Returns the transition to configuration `number`, or by default the last one. */
+  getTransition(number = this.configurationNumber): Transition | undefined {
+    return this.transitions[number - 1];
+  }
+
+  /** Returns a federation with the configurations up to `number`, for a tentative change of the chain. It shares only caches with this one. */
+  copyChain(number = this.configurationNumber): Federation {
+    const chain = { configurations: this.configurations.slice(0, number + 1), transitions: this.transitions.slice(0, number), conflict: undefined, orders: new KnownOrders() };
+    return Object.assign(Object.create(Federation.prototype) as Federation, this, chain);
+  }
+
+  /** Replaces the chain by that of a result of `copyChain`. */
+  adoptChain({ configurations, transitions }: Federation): void {
+    [this.configurations, this.transitions] = [configurations, transitions];
+  }
+
+  /** Returns whether `checkpoint` names the newest members. */
+  hasPresentSigners(checkpoint: Checkpoint): boolean {
+    return checkpoint.committee_digest === this.configurations.at(-1)!.committeeDigest;
+  }
+
+  /** Returns whether the newest members must sign `checkpoint`, or it is the transition to them. */
+  isCurrentCheckpoint(checkpoint: Checkpoint): boolean {
+    if (!this.hasExpectedSigners(checkpoint)) return false;
+    return this.hasPresentSigners(checkpoint) || isSameCommit(this.transitions.findLast(({ change }) => change.dealings_digest !== null)!.certificate.checkpoint, checkpoint);
+  }
+
+  /** Returns whether the chain lacks proof that the log still has the entries of the verified `certificate`, because its keys are retired or a resume has followed it. */
+  isSuperseded({ checkpoint, quorum }: Certificate): boolean {
+    const isTransition = ({ certificate: { checkpoint: final } }: Transition) => final.log_size === checkpoint.log_size && final.log_root === checkpoint.log_root;
+    return (getEpoch(checkpoint) < this.getLatestEpoch() || !this.hasPresentWitness(this.selectSigners({ checkpoint }), quorum)) && !this.transitions.some(isTransition);
+  }
+
+  /** Returns the first configuration that the log of the unverified `certificate` lacks, if that is of a later epoch than the chain. */
+  findContradictedNumber({ checkpoint }: Certificate): number | undefined {
+    if (getEpoch(checkpoint) <= this.getLatestEpoch()) return undefined;
+    const isReached = ({ committeeDigest }: Configuration, number: number) =>
+      committeeDigest === checkpoint.committee_digest && (this.getTransition(number)?.certificate.checkpoint.log_size ?? 0) <= checkpoint.log_size;
+    const number = this.configurations.findLastIndex(isReached) + 1;
+    return number > 0 && number <= this.configurationNumber ? number : undefined;
+  }
+
+  /** Checks whether configuration `number` has continued the log in a later epoch than the chain. That is `proven` if an honest member of the newest one has signed. */
+  *verifyRollbackInSteps(number: number, certificate: Certificate): Steps<"proven" | "unproven" | undefined> {
+    const [{ checkpoint }, next, signers] = [certificate, this.transitions[number], this.configurations[number]!];
+    // Anyone can assemble an epoch's first certificate from the files of an abandoned resume.
+    if (!next || getEpoch(checkpoint) <= this.getLatestEpoch() || isEpochStart(checkpoint) || isSameCommit(next.certificate.checkpoint, checkpoint)) return undefined;
+    try {
+      yield* this.verifyCertificateInSteps(certificate, signers);
+    } catch {
+      return undefined;
+    }
+    return this.hasPresentWitness(signers, certificate.quorum) ? "proven" : "unproven";
+  }
+
+  /** Returns whether a change of the erasure policy has cancelled the order at `position`, unless that was enacted before. */
+  hasPolicyChangeAfter(position: number): boolean {
+    const changesPolicy = ({ change }: Transition) => Object.keys(change.parameters).some((name) => name.startsWith("erasure_policy."));
+    return this.transitions.some((transition) => transition.certificate.checkpoint.log_size >= position && changesPolicy(transition));
+  }
+
+  private getLatestEpoch(): number {
+    return getEpoch(this.getTransition()?.certificate.checkpoint ?? { commit_index: 0 });
+  }
+
+  /** Anyone may have the retired keys, and `f` of the present ones. Returns whether `quorum` has more of those. */
+  private hasPresentWitness(signers: Configuration, quorum: Quorum): boolean {
+    const latest = this.configurations.at(-1)!;
+    if (signers.committeeDigest === latest.committeeDigest) return true;
+    const presentKeys = new Set(latest.members.map((member) => member.certificate_key));
+    const indexes = this.decodeSigners(hexToBytes(quorum.signers), signers);
+    return indexes.filter((index) => presentKeys.has(signers.members[index]!.certificate_key)).length > countMaxFaulty(latest);
   }
 
   /** At a transition's position, the old members sign only its own commit. They sign no later `commit_index` at all. */
@@ -124,7 +210,7 @@ export class Federation {
 
   /** Throws unless `certificate` names the members that must sign it. */
   checkCommittee(certificate: Certificate, { committeeDigest: expected } = this.selectSigners(certificate)): void {
-    if (this.conflict) throw this.conflict;
+    this.checkConflict();
     const stated = certificate.checkpoint.committee_digest;
     const message = `the certificate is of another federation than the genesis, or needs the chain of a later configuration: committee_digest is ${stated}; expected ${expected}`;
     requireCondition(stated === expected, "committee_digest", message);

@@ -1,7 +1,7 @@
 // Reads pages by the policy of docs/clients.md. A server whose page is mostly new is asked again at once. After each hedge
 // delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time.
 
-import { createWithheldError, listUnexplainedStubs, StubSenders } from "./bodies.js";
+import { createWithheldError, listWithheldStubs, StubSenders } from "./bodies.js";
 import { ByteReader } from "./codec.js";
 import { type DeliveredLog, isEpochStart } from "./continuity.js";
 import { ApiError, hasReason } from "./errors.js";
@@ -168,7 +168,7 @@ export class FeedReader {
     if ("error" in result) throw result.error;
     const { body, bodyDurationMs, state, isCurrent } = result.reply;
     const page = await this.verifyPage(request, body);
-    if (!request.hasUpdatedPolicy && listUnexplainedStubs(this.federation, page.entries).length > 0) {
+    if (!request.hasUpdatedPolicy && listWithheldStubs(this.federation, page.entries).length > 0) {
       request.hasUpdatedPolicy = true;
       this.awaitReply(slot, request, this.positionTracker.updateBodyPolicy(slot.url, page.entries, request.controller.signal).then(() => result.reply));
       return [];
@@ -218,7 +218,7 @@ export class FeedReader {
   /** Starts a server's backoff. Without `onError`, it warns once when all servers have failed in a row. A wrong genesis ends the feed. */
   private recordFailure(slot: ServerSlot, error: Error): undefined {
     if (this.controller.signal.aborted) return;
-    if (hasReason(error, "conflict")) throw error;
+    if (hasReason(error, "conflict")) throw this.positionTracker.findRollback(this.log) ?? error;
     // Each forged certificate costs a pairing check.
     const delayMs = hasReason(error, "certificate_signature") ? INACTIVITY_TIMEOUT_MS : computeRetryDelay(error, ++slot.consecutiveFailureCount);
     [slot.retryTime, slot.pageBytes] = [performance.now() + delayMs, 0];

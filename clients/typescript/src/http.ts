@@ -101,6 +101,6 @@ function buildApiError(response: HttpResponse, body: Uint8Array): ApiError {
     const code = PROXY_CODES[status];
     return new ApiError(status, code, code ? `${code}: a proxy has refused the request with HTTP status ${status}` : `HTTP status ${status} without a label`, retryAfterMs);
   }
-  const { code, message } = parseReply(body);
-  return new ApiError(status, String(code), String(message), retryAfterMs, response.getHeader("Rampart-State"));
+  const { code, message, first_indexed_position: position } = parseReply(body);
+  return new ApiError(status, String(code), String(message), retryAfterMs, response.getHeader("Rampart-State"), typeof position === "number" ? position : undefined);
 }

@@ -34,8 +34,8 @@ export class KnownOrders {
   private epoch = 0;
   private day = 0;
   private readonly enactedKeys = new Set<string>();
-  /** The last day of the grace period of each approved target. */
-  private readonly approvedKeys = new Map<string, number>();
+  /** For each approved target, the position of its latest order and the last day of its grace period. */
+  private readonly approvedKeys = new Map<string, { position: number; lastDay: number }>();
 
   /** Takes a verified checkpoint. */
   observeCheckpoint(checkpoint: Checkpoint): void {
@@ -45,17 +45,17 @@ export class KnownOrders {
       this.approvedKeys.clear();
     } else if (getEpoch(checkpoint) === this.epoch && checkpoint.day > this.day) {
       this.day = checkpoint.day;
-      for (const [key, lastDay] of this.approvedKeys) if (lastDay < this.day) this.approvedKeys.delete(key);
+      for (const [key, { lastDay }] of this.approvedKeys) if (lastDay < this.day) this.approvedKeys.delete(key);
     }
   }
 
-  /** Adds the order of a verified entry of `day`, which the observed `checkpoint` covers. `parameters` are the newest known ones. */
-  addOrder({ stage, targets }: ErasureOrder, day: number, checkpoint: Checkpoint, parameters: Record<string, unknown>): void {
+  /** Adds the order of a verified entry, which the observed `checkpoint` covers. `parameters` are the newest known ones. */
+  addOrder({ stage, targets }: ErasureOrder, { position, day }: Entry, checkpoint: Checkpoint, parameters: Record<string, unknown>): void {
     if (getEpoch(checkpoint) !== this.epoch) return;
     const lastDay = day + Number(parameters["erasure_policy.grace_days"] ?? DEFAULT_GRACE_DAYS);
     for (const key of targets.map(formatKey)) {
       if (stage === "enacted") this.enactedKeys.add(key);
-      else if (lastDay >= this.day) this.approvedKeys.set(key, lastDay);
+      else if (lastDay >= this.day && position >= (this.approvedKeys.get(key)?.position ?? 0)) this.approvedKeys.set(key, { position, lastDay });
     }
   }
 
@@ -63,8 +63,9 @@ export class KnownOrders {
     return this.enactedKeys.size > 0 && this.enactedKeys.has(formatKey(entry));
   }
 
-  /** Returns whether an order within its grace period names `entry`. Honest servers then withhold that body. */
-  isApproved(entry: Entry): boolean {
-    return this.approvedKeys.has(formatKey(entry));
+  /** Returns whether an order within its grace period names `entry`, and is not cancelled. Honest servers then withhold that body. */
+  isApproved(entry: Entry, isCancelled: (orderPosition: number) => boolean = () => false): boolean {
+    const order = this.approvedKeys.get(formatKey(entry));
+    return order !== undefined && !isCancelled(order.position);
   }
 }

@@ -12,6 +12,8 @@ export const HEDGE_DELAY_MS = 1000;
 export const ATTEMPT_TIMEOUT_MS = 5000;
 /** The time for which a poll of all servers waits for `f + 1` replies. */
 export const POLL_TIMEOUT_MS = 3000;
+/** The time by which a poll may precede a request whose reply it confirms. A resume takes longer, because it stops and starts a quorum. */
+export const MAX_POLL_AGE_MS = 500;
 /** The first delay of a backoff. */
 export const RETRY_DELAY_MS = 250;
 /** The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission. */

@@ -1,13 +1,14 @@
 // The end of the log, found without trusting any one server.
 
-import { isRejected, listUnexplainedStubs } from "./bodies.js";
+import { isRejected, listUnexplainedStubs, listWithheldStubs } from "./bodies.js";
 import { hashBytes } from "./bytes.js";
-import { formatCursor, getEpoch, requireEpoch } from "./continuity.js";
-import { ApiError, hasReason, requireCondition } from "./errors.js";
-import { type Federation, parseTransitions } from "./federation.js";
-import { CERTIFICATE, type Certificate, type Entry, type Receipt } from "./formats.js";
-import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
-import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
+import { ChainFollower } from "./chain.js";
+import { type DeliveredLog, formatCursor, getEpoch, requireEpoch } from "./continuity.js";
+import { ApiError, hasReason, type RollbackError, VerificationError } from "./errors.js";
+import type { Federation } from "./federation.js";
+import { CERTIFICATE, type Certificate, type Checkpoint, type Entry, type Receipt } from "./formats.js";
+import { parseReply } from "./http.js";
+import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, MAX_POLL_AGE_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
@@ -22,11 +23,17 @@ const MAX_RETRY_COUNT = 4;
 
 const EMPTY_CHECKPOINT = { commit_index: 0, log_size: 0, log_root: hashBytes(new Uint8Array()) };
 
+/** Returns whether the same request may succeed later. */
+const isTransient = (error: unknown) => !(error instanceof VerificationError || error instanceof SyntaxError || (error instanceof ApiError && error.status === 404));
+
 /** Knows the newest checkpoint that a certificate has proved. No server can forge it, or replace it by an older one. */
 export class PositionTracker {
   private verifiedCheckpoint?: Certificate["checkpoint"];
   /** Whether a poll of all servers has had the reply of a `current` one. */
   private hasPolled = false;
+  /** The start of the latest poll that has ended. */
+  private pollTime = -Infinity;
+  private readonly chainFollower: ChainFollower;
   private sharedEpochPoll?: Promise<void>;
   private query?: Promise<number>;
   private readonly unresponsiveDeadlines = new Map<string, number>();
@@ -36,11 +43,25 @@ export class PositionTracker {
   constructor(
     private readonly federation: Federation,
     private readonly servers: ServerList,
-  ) {}
+  ) {
+    this.chainFollower = new ChainFollower(federation, servers);
+  }
 
   /** A transition that has arrived since the verification can show that retired keys have signed it. */
-  private get checkpoint(): typeof EMPTY_CHECKPOINT {
-    return this.verifiedCheckpoint && this.federation.hasExpectedSigners(this.verifiedCheckpoint) ? this.verifiedCheckpoint : EMPTY_CHECKPOINT;
+  private get checkpoint(): Checkpoint | typeof EMPTY_CHECKPOINT {
+    const [{ verifiedCheckpoint: verified }, final] = [this, this.federation.getTransition()?.certificate.checkpoint];
+    return verified && this.federation.isCurrentCheckpoint(verified) && (!final || this.isNewer(verified, final)) ? verified : (final ?? EMPTY_CHECKPOINT);
+  }
+
+  private isNewer(checkpoint: Checkpoint, other: Checkpoint | typeof EMPTY_CHECKPOINT): boolean {
+    const signerOrder = "committee_digest" in other ? Number(this.federation.hasPresentSigners(checkpoint)) - Number(this.federation.hasPresentSigners(other)) : 0;
+    return (signerOrder || checkpoint.commit_index - other.commit_index || checkpoint.log_size - other.log_size) > 0;
+  }
+
+  /** Returns the error for a reader of `log`, if the client has stopped because `f + 1` servers have left a transition in it. */
+  findRollback(log: DeliveredLog): RollbackError | undefined {
+    const { unprovenRollback } = this.chainFollower;
+    return unprovenRollback && log.findVoidTransition(unprovenRollback);
   }
 
   /** Asks all servers: `f + 1` replies of `current` servers include a recent one. Concurrent calls share one query. */
@@ -53,30 +74,46 @@ export class PositionTracker {
     return (this.query ??= this.queryServers().finally(() => (this.query = undefined)));
   }
 
-  /** Records `certificate`, which is verified only if it changes the position or the epoch. Throws if a later epoch is known. */
+  /** Records `certificate`, which is verified only if it changes the position, the epoch or the signers. Throws like `checkEpoch`. */
   *recordCertificate(certificate: Certificate): Steps<void> {
     const { checkpoint } = certificate;
-    const isNewer = () => (checkpoint.commit_index - this.checkpoint.commit_index || checkpoint.log_size - this.checkpoint.log_size) > 0;
-    if (this.isLaterEpoch(certificate) || (isNewer() && checkpoint.log_size !== this.checkpoint.log_size)) {
+    const isNewer = () => this.federation.isCurrentCheckpoint(checkpoint) && this.isNewer(checkpoint, this.checkpoint);
+    if (isNewer() && (this.hasLaterSigners(certificate) || checkpoint.log_size !== this.checkpoint.log_size)) {
       yield* this.federation.verifyCertificateInSteps(certificate);
       if (isNewer()) this.verifiedCheckpoint = { ...checkpoint };
     }
     this.checkEpoch(certificate);
   }
 
-  /** Like `recordCertificate`, but ignores a certificate of the known epoch, and so saves its pairing check. */
+  /** Like `recordCertificate`, but ignores a certificate of the known epoch and signers, and so saves its pairing check. */
   async recordEpoch(certificate: Certificate, signal: AbortSignal): Promise<void> {
-    if (this.isLaterEpoch(certificate)) await timeSlicer.runSteps(this.recordCertificate(certificate), signal);
+    if (this.hasLaterSigners(certificate)) await timeSlicer.runSteps(this.recordCertificate(certificate), signal, { isUrgent: true });
     this.checkEpoch(certificate);
   }
 
-  /** Throws if a later epoch than that of `certificate` is known, which may have voided its entries. */
-  checkEpoch({ checkpoint }: Certificate): void {
+  /** Throws if the keys of `certificate` are retired, or if a later epoch is known, which may have voided its entries. */
+  checkEpoch(certificate: Certificate): void {
+    const [{ federation }, { checkpoint }] = [this, certificate];
+    federation.checkConflict();
+    // Retired keys can also sign another handover, so it counts only until the log grows.
+    const isCurrent = federation.isCurrentCheckpoint(checkpoint) && (federation.hasPresentSigners(checkpoint) || checkpoint.log_root === this.checkpoint.log_root);
+    if (!isCurrent) throw new Error("the server's certificate is signed by retired members or keys");
     requireEpoch(checkpoint, this.getKnownEpoch());
   }
 
-  private isLaterEpoch({ checkpoint }: Certificate): boolean {
-    return getEpoch(checkpoint) > this.getKnownEpoch();
+  /** Returns whether `checkEpoch` passes. A server has no certificate before the first commit. */
+  isAcceptable(certificate?: Certificate | null): boolean {
+    try {
+      if (certificate) this.checkEpoch(certificate);
+      return true;
+    } catch {
+      return false;
+    }
+  }
+
+  private hasLaterSigners({ checkpoint }: Certificate): boolean {
+    const known = this.checkpoint;
+    return getEpoch(checkpoint) > getEpoch(known) || ("committee_digest" in known && known.committee_digest !== checkpoint.committee_digest);
   }
 
   getKnownEpoch(): number {
@@ -93,16 +130,25 @@ export class PositionTracker {
 
   /** Throws unless the signers of `certificate` are known, or are in the chain of configurations of its server. */
   async checkCommittee(url: string, certificate: Certificate, signal: AbortSignal): Promise<void> {
+    const { federation } = this;
+    const knownNumber = federation.configurationNumber;
+    const needsChain = () => (federation.checkConflict(), !federation.hasExpectedSigners(certificate.checkpoint));
+    const downloadChain = (number: number) => this.chainFollower.downloadChain(url, number, signal).catch((error: unknown) => error as Error);
+    let downloadError = needsChain() && (await downloadChain(knownNumber));
+    // A resume may have voided the last transitions.
+    if (needsChain() && federation.configurationNumber > 0) await this.fetchServerCheckpoint(url, signal).catch(() => undefined);
     // Only the whole chain reveals a conflict with a known transition.
-    for (const number of new Set([this.federation.configurationNumber, 0])) {
-      try {
-        return this.federation.checkCommittee(certificate);
-      } catch (error) {
-        // The last check names the usual cause, which is a wrong genesis.
-        if (hasReason(error, "committee_digest")) await this.downloadChain(url, number, signal).catch(() => undefined);
-      }
-    }
-    this.federation.checkCommittee(certificate);
+    if (needsChain() && knownNumber > 0) downloadError = await downloadChain(0);
+    if (needsChain() && downloadError && isTransient(downloadError)) throw downloadError;
+    // This check names the usual cause, which is a wrong genesis.
+    federation.checkCommittee(certificate);
+  }
+
+  /** Returns a server's unverified certificate, and removes the transitions that it voids. */
+  private async fetchServerCheckpoint(url: string, signal: AbortSignal): ReturnType<typeof fetchCheckpoint> {
+    const reply = await fetchCheckpoint(this.servers, url, signal);
+    await this.chainFollower.recordServerCertificate(url, reply.certificate);
+    return reply;
   }
 
   /** Verifies the JSON of a receipt, if necessary with the chain of its server. Its body may be withheld. */
@@ -117,8 +163,18 @@ export class PositionTracker {
   /** Asks a server for the changes of parameters and the orders that explain its stubs. After a failure they count as withheld. */
   async updateBodyPolicy(url: string, entries: Entry[], signal: AbortSignal): Promise<void> {
     const stubs = listUnexplainedStubs(this.federation, entries).sort((left, right) => left.position - right.position);
-    if (stubs.some(isRejected)) await this.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
+    if (stubs.some(isRejected)) await this.chainFollower.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
     await this.downloadOrders(url, stubs, signal).catch(() => undefined);
+    const hasApprovedStub = listWithheldStubs(this.federation, entries).length > listUnexplainedStubs(this.federation, entries).length;
+    // The sender may conceal that the order is cancelled, or that its grace period is over.
+    if (hasApprovedStub) await Promise.all([this.refreshChain(signal), this.refreshEpoch(signal)]);
+  }
+
+  /** Extends the chain from `f + 1` servers, or from those that answer within the timeout of a poll. */
+  private refreshChain(signal: AbortSignal): Promise<void> {
+    const [number, urls] = [this.federation.configurationNumber, new Set<string>()];
+    const downloadChain = async (url: string, pollSignal: AbortSignal) => void urls.add(await this.chainFollower.downloadChain(url, number, pollSignal).then(() => url));
+    return this.askAllServers(downloadChain, () => urls.size > this.federation.maxFaultyCount, signal);
   }
 
   /** Verifies the orders of one server that name the ascending `candidates`. */
@@ -130,64 +186,97 @@ export class PositionTracker {
     if (!Array.isArray(reply.orders) || reply.orders.length === 0) return;
     const [orders, certificate] = [reply.orders.slice(0, MAX_PROVEN_ORDER_COUNT).map(parseIncludedEntry), CERTIFICATE.parse(reply.certificate, "certificate")];
     // The chain has the grace period.
-    if (orders.some(({ entry }) => "verdict" in entry && entry.verdict === "approved")) await this.downloadChain(url, this.federation.configurationNumber, signal);
+    if (orders.some(({ entry }) => "verdict" in entry && entry.verdict === "approved")) await this.chainFollower.downloadChain(url, this.federation.configurationNumber, signal);
     await this.checkCommittee(url, certificate, signal);
     for (const order of orders) await timeSlicer.runSteps(verifyOrderInSteps(this.federation, order, certificate), signal);
     const next = Number(reply.next);
     if (next > from) await this.downloadOrders(url, stubs.filter(({ position }) => position >= next), signal);
   }
 
-  /** Imports the transitions of one server that follow configuration `number`. */
-  private async downloadChain(url: string, number: number, signal: AbortSignal): Promise<void> {
-    const reply = parseReply((await this.servers.sendRequest(url, `/v1/configurations?after=${number}`, { signal, maxBytes: MAX_LARGE_JSON_BYTES })).body);
-    const transitions = parseTransitions(reply);
-    for (const transition of transitions) {
-      requireCondition(transition.change.number === ++number, "configuration_number", `expected the transition to configuration ${number}`);
-      await timeSlicer.runSteps(this.federation.addTransitionInSteps(transition), signal);
-    }
-    if (transitions.length > 0 && number < Number(reply.configuration_number)) await this.downloadChain(url, number, signal);
+  /** Starts the poll that `confirmEpoch` needs, so that it runs beside the caller's request. Returns the `requestTime` for that call. */
+  startConfirmation(): number {
+    const requestTime = performance.now();
+    if (this.servers.urls.length > 1 && this.pollTime + MAX_POLL_AGE_MS < requestTime) void this.joinEpochPoll();
+    return requestTime;
   }
 
-  /** Precedes the use of a receipt or statement whose label has `state`. It polls all servers if this client never has, or if that server may have missed a resume. */
-  async confirmEpoch(state: string | undefined): Promise<void> {
-    if (this.hasPolled && state !== "no_quorum" && state !== "halted") return;
-    await (this.sharedEpochPoll ??= this.refreshEpoch(createSharedController().signal).finally(() => (this.sharedEpochPoll = undefined)));
+  /** Precedes the use of a reply whose label has `state`. Waits for a poll of all servers that is as recent as `requestTime`, or as the reply if that server may have missed a resume. */
+  async confirmEpoch(requestTime: number, state: string | undefined): Promise<void> {
+    const minPollTime = state === "no_quorum" || state === "halted" ? performance.now() : requestTime - MAX_POLL_AGE_MS;
+    while (this.servers.urls.length > 1 && this.pollTime < minPollTime) await this.joinEpochPoll();
   }
 
-  /** Asks all servers for their checkpoints, so that no single one can conceal a later epoch. It ignores their failures. */
-  async refreshEpoch(callerSignal: AbortSignal): Promise<void> {
+  private joinEpochPoll(): Promise<void> {
+    return (this.sharedEpochPoll ??= this.refreshEpoch(createSharedController().signal, !this.hasPolled).finally(() => (this.sharedEpochPoll = undefined)));
+  }
+
+  /** Asks all servers for their checkpoints, so that no single one can conceal a later epoch or configuration. It ignores their failures. */
+  async refreshEpoch(callerSignal: AbortSignal, needsPosition = true): Promise<void> {
+    const [startTime, currentCertificates] = [performance.now(), new Map<string, Certificate>()];
+    // Until then `f` may be that of the genesis, and any number of listed servers may be retired.
+    const isFirstPoll = !this.hasPolled;
+    const countCurrentServers = () => [...currentCertificates.values()].filter((certificate) => this.isAcceptable(certificate)).length;
+    const askServer = async (url: string, signal: AbortSignal) => {
+      const { certificate, isCurrent } = await this.fetchServerCheckpoint(url, signal);
+      await this.checkCommittee(url, certificate, signal);
+      await (needsPosition ? timeSlicer.runSteps(this.recordCertificate(certificate), callerSignal, { isUrgent: true }) : this.recordEpoch(certificate, callerSignal));
+      if (isCurrent) currentCertificates.set(url, certificate);
+    };
+    await this.askAllServers(askServer, () => !isFirstPoll && countCurrentServers() > this.federation.maxFaultyCount, callerSignal);
+    if (callerSignal.aborted) return;
+    this.hasPolled ||= countCurrentServers() > 0;
+    this.pollTime = Math.max(this.pollTime, startTime);
+  }
+
+  /** Runs `request` for each of several servers until `isComplete` or the poll timeout. A server that has recently timed out gets only the hedge delay. */
+  private async askAllServers(request: (url: string, signal: AbortSignal) => Promise<void>, isComplete: () => boolean, callerSignal: AbortSignal): Promise<void> {
     const { urls } = this.servers;
     if (urls.length === 1) return;
-    const controller = createSharedController();
-    const { signal } = controller;
-    let currentCount = 0;
+    const completion = new AbortController();
     const askServer = async (url: string) => {
-      const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
-      await this.checkCommittee(url, certificate, signal);
-      await timeSlicer.runSteps(this.recordCertificate(certificate), callerSignal, { isUrgent: true });
-      this.hasPolled ||= isCurrent;
-      if (isCurrent && ++currentCount > this.federation.maxFaultyCount) controller.abort();
+      const [controller, isResponsive] = [createSharedController(), this.isResponsive(url)];
+      const { signal } = controller;
+      void sleepFor(isResponsive ? POLL_TIMEOUT_MS : HEDGE_DELAY_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort(null));
+      try {
+        // One transient error of an honest server must not leave only the reply of a liar.
+        await request(url, signal).catch(async (error: unknown) => {
+          await sleepFor(RETRY_DELAY_MS, AbortSignal.any([signal, completion.signal]));
+          if (completion.signal.aborted) throw error;
+          await request(url, signal);
+        });
+        this.unresponsiveDeadlines.delete(url);
+      } catch {
+        if (signal.aborted && isResponsive && !callerSignal.aborted) this.unresponsiveDeadlines.set(url, performance.now() + 2 * INACTIVITY_TIMEOUT_MS);
+      }
+      controller.abort(null);
+      if (isComplete()) completion.abort(null);
     };
-    void sleepFor(POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort());
-    // One transient error of an honest server must not leave only the reply of a liar.
-    await Promise.allSettled(urls.map((url) => askServer(url).catch(() => sleepFor(RETRY_DELAY_MS, signal).then(() => askServer(url)))));
-    controller.abort();
+    // The other requests continue, because a late reply still informs the next calls.
+    await Promise.race([Promise.all(urls.map(askServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
+  }
+
+  private isResponsive(url: string): boolean {
+    return performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);
   }
 
   private async queryServers(): Promise<number> {
     const { urls } = this.servers;
     const controller = createSharedController();
     const { signal } = controller;
-    const retryDeadline = performance.now() + POLL_TIMEOUT_MS;
-    const [pendingUrls, currentUrls] = [new Set(urls), new Set<string>()];
+    const startTime = performance.now();
+    const retryDeadline = startTime + POLL_TIMEOUT_MS;
+    const [pendingUrls, currentUrls, certificates] = [new Set(urls), new Set<string>(), new Map<string, Certificate>()];
+    // The first poll waits for every server that has not failed twice, as in `refreshEpoch`.
+    const awaitedUrls = new Set(this.hasPolled ? [] : urls);
     const errors = new Map<string, unknown>();
     let [isOptionalTimeoutOver, hasPreferredFailed] = [false, false];
-    const isResponsive = (url: string) => performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);
     const checkCompletion = () => {
+      // One server's epoch or chain can outdate the earlier replies.
+      for (const url of currentUrls) if (!this.isAcceptable(certificates.get(url))) currentUrls.delete(url);
       const isComplete =
         currentUrls.size > this.federation.maxFaultyCount
-          ? isOptionalTimeoutOver || hasPreferredFailed || !pendingUrls.has(urls[0]!)
-          : isOptionalTimeoutOver && ![...pendingUrls].some(isResponsive);
+          ? awaitedUrls.size === 0 && (isOptionalTimeoutOver || hasPreferredFailed || !pendingUrls.has(urls[0]!))
+          : isOptionalTimeoutOver && currentUrls.size > 0 && ![...pendingUrls].some((url) => this.isResponsive(url));
       if (isComplete) controller.abort();
     };
     const limitFurtherReplies = async () => {
@@ -199,12 +288,12 @@ export class PositionTracker {
     };
     const pollServer = async (url: string) => {
       let fallbackTime: number | undefined;
-      while (!(await this.readPosition(url, signal))) {
+      while (!(await this.readPosition(url, signal, certificates))) {
         errors.set(url, new ApiError(503, "unavailable", `${url} is not in state current`));
         if (currentUrls.size > 0) return false;
         // A server that was paused needs time to learn that it is behind.
         fallbackTime ??= performance.now() + ATTEMPT_TIMEOUT_MS;
-        if (performance.now() >= fallbackTime) return this.readLivePosition(url, signal);
+        if (performance.now() >= fallbackTime) return this.readLivePosition(url, signal, certificates);
         await sleepFor(RETRY_DELAY_MS, signal);
       }
       return true;
@@ -220,6 +309,7 @@ export class PositionTracker {
           if (retryCount === MAX_RETRY_COUNT) this.failingUrls.add(url);
           if (this.failingUrls.has(url) || performance.now() >= retryDeadline - RETRY_DELAY_MS) throw error;
           if (url === urls[0]) hasPreferredFailed = true;
+          if (retryCount > 0) awaitedUrls.delete(url);
           checkCompletion();
           await sleepFor(computeRetryDelay(error), signal);
           if (signal.aborted) throw error;
@@ -237,6 +327,7 @@ export class PositionTracker {
         if (hasTimedOut) this.unresponsiveDeadlines.set(url, performance.now() + 2 * INACTIVITY_TIMEOUT_MS);
       } finally {
         pendingUrls.delete(url);
+        awaitedUrls.delete(url);
         checkCompletion();
       }
     };
@@ -244,28 +335,29 @@ export class PositionTracker {
     void sleepFor(2 * INACTIVITY_TIMEOUT_MS, signal).then(() => controller.abort(new Error(`no reply within ${2 * INACTIVITY_TIMEOUT_MS} ms`)));
     await Promise.all(urls.map(askServer));
     controller.abort();
-    for (const error of errors.values()) if (hasReason(error, "conflict")) throw error;
+    this.federation.checkConflict();
     if (currentUrls.size === 0) {
       const [firstError] = errors.values();
       throw new AggregateError(errors.values(), `no current server gave a certificate of this federation: ${String(firstError)}`);
     }
     urls.filter((url) => !currentUrls.has(url)).forEach((url) => this.servers.demoteServer(url));
-    this.hasPolled = true;
+    [this.hasPolled, this.pollTime] = [true, Math.max(this.pollTime, startTime)];
     return this.checkpoint.log_size;
   }
 
   /** Like `readPosition`, for a server that takes part in the live rounds. On a very slow network none is `current`. */
-  private async readLivePosition(url: string, signal: AbortSignal): Promise<boolean> {
+  private async readLivePosition(url: string, signal: AbortSignal, certificates: Map<string, Certificate>): Promise<boolean> {
     const status = await this.fetchStatus(url, signal).catch(() => undefined);
     const isLive = status?.state === "catching_up" && status.is_accepting_events === true && status.catch_up_target === null;
     // The checkpoint must not be older than the status, because a download may have ended in between.
-    return (await this.readPosition(url, signal)) || isLive;
+    return (await this.readPosition(url, signal, certificates)) || isLive;
   }
 
-  /** Records the checkpoint of one server, and returns whether the server is `current`. */
-  private async readPosition(url: string, signal: AbortSignal): Promise<boolean> {
+  /** Records the checkpoint of one server, also in `certificates`, and returns whether the server is `current`. */
+  private async readPosition(url: string, signal: AbortSignal, certificates: Map<string, Certificate>): Promise<boolean> {
     try {
-      const { certificate, isCurrent } = await fetchCheckpoint(this.servers, url, signal);
+      const { certificate, isCurrent } = await this.fetchServerCheckpoint(url, signal);
+      certificates.set(url, certificate);
       await this.checkCommittee(url, certificate, signal);
       await timeSlicer.runSteps(this.recordCertificate(certificate));
       return isCurrent;

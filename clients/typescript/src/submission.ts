@@ -1,6 +1,6 @@
 // The submission of events that fit one request: concurrent requests to a growing number of servers, of which the first receipt wins.
 
-import { dropBody } from "./bodies.js";
+import { dropRejectedBody } from "./bodies.js";
 import { countEventBytes, encodeEvents, type Frame, FrameDecoder, type IdentifiedEvent, verifyGroupInSteps } from "./bulk.js";
 import { ApiError, hasReason, requireCondition } from "./errors.js";
 import { computeEventId } from "./event.js";
@@ -9,6 +9,7 @@ import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
 import { MAX_JSON_BYTES, parseReply, type RequestOptions } from "./http.js";
 import { ATTEMPT_TIMEOUT_MS, BULK_BYTES, computeRetryDelay, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
+import { PrunedLogReader } from "./pruned.js";
 import type { ServerList } from "./servers.js";
 import { runSteps, timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
@@ -28,7 +29,7 @@ const MAX_LATE_HEDGE_SIZE = 8;
 export type SubmitOutcome =
   /** The event has a position, and the receipt is verified. The entry's verdict may be a rejection. */
   | { outcome: "saved"; receipt: Receipt<EventEntry> }
-  /** `f + 1` servers have signed that the log has reached the expiry position without the event: sign it anew. */
+  /** `f + 1` servers have signed that the log has reached the expiry position without the event, or the verified log shows that: sign it anew. */
   | { outcome: "expired" }
   /** Every request of this call was refused. An earlier call may still save the event. */
   | { outcome: "refused"; error: Error }
@@ -53,6 +54,8 @@ interface EventProgress extends IdentifiedEvent {
   finalUrls: Set<string>;
   /** The epoch and configuration in which each member index has signed the event's expiry. */
   witnessScopes: Map<number, string>;
+  /** The refusals by servers that have pruned the positions that the event can have. */
+  prunedRefusalCount: number;
   error?: Error;
 }
 
@@ -82,6 +85,7 @@ export class Submission {
   private onUpload?: () => void;
   /** When a server had first received a whole bulk request. */
   private uploadTime?: number;
+  private prunedSearch?: Promise<void>;
 
   constructor(
     private readonly federation: Federation,
@@ -98,7 +102,7 @@ export class Submission {
   /** Adds a verified event before `start`, and returns its outcome. */
   addEvent(event: SignedEvent): Promise<SubmitOutcome> {
     const id = computeEventId(this.federation, event);
-    const progress: EventProgress = this.openEvents.get(id) ?? { id, event, callbacks: [], unansweredRequestCount: 0, finalUrls: new Set(), witnessScopes: new Map() };
+    const progress: EventProgress = this.openEvents.get(id) ?? { id, event, callbacks: [], unansweredRequestCount: 0, finalUrls: new Set(), witnessScopes: new Map(), prunedRefusalCount: 0 };
     this.openEvents.set(id, progress);
     this.byteCount += countEventBytes(event);
     return new Promise((resolve) => progress.callbacks.push(resolve));
@@ -118,7 +122,8 @@ export class Submission {
     if (this.openEvents.size > 0) this.activeUrls.forEach((url) => this.servers.demoteServer(url));
     const timeoutError = new Error(`${isSent ? "no receipt within" : "the event was still queued in the client after"} ${this.timeoutMs} ms`);
     for (const progress of this.openEvents.values()) {
-      this.finishEvent(progress, { outcome: isSent && progress.unansweredRequestCount === 0 ? "refused" : "unknown", error: progress.error ?? timeoutError });
+      const isRefused = isSent && progress.unansweredRequestCount === 0 && progress.prunedRefusalCount === 0;
+      this.finishEvent(progress, { outcome: isRefused ? "refused" : "unknown", error: progress.error ?? timeoutError });
     }
   }
 
@@ -200,23 +205,50 @@ export class Submission {
   }
 
   private async postJson(url: string, { id, event }: EventProgress): Promise<void> {
+    const requestTime = this.positionTracker.startConfirmation();
     const { status, state, body } = await this.sendPost(url, "application/json", { body: JSON.stringify(event) });
     if (status === 202) return;
-    await this.recordReceipts(url, state, async (isUrgent) => {
+    await this.recordReceipts(url, requestTime, state, async (isUrgent) => {
       const receipt = await this.positionTracker.verifyReceipt(url, parseReply(body).receipt, this.signal, isUrgent);
       requireCondition(receipt.entry.id === id, "id", "the receipt is for another entry");
-      // The ID covers the body, so a stub in the reply needs no further check.
-      const entry = receipt.entry as EventEntry;
-      return [{ ...receipt, entry: dropBody(this.federation, { ...entry, event: { ...event, signature: entry.event.signature } }) }];
+      return [this.restoreBody(receipt, event)];
     });
+  }
+
+  /** Returns the receipt of `event` with its body. The ID covers that, so a stub in the reply needs no further check. */
+  private restoreBody({ entry, proof, certificate }: Receipt, event: SignedEvent): Receipt<EventEntry> {
+    const logged = entry as EventEntry;
+    return { entry: dropRejectedBody(this.federation, { ...logged, event: { ...event, signature: logged.event.signature } }), proof, certificate };
+  }
+
+  /** Decides the outcomes of the events that the servers have twice refused as pruned. */
+  private async searchPrunedEvents(): Promise<void> {
+    const reader = new PrunedLogReader(this.federation, this.servers, this.positionTracker, this.signal);
+    const listEvents = () => [...this.openEvents.values()].filter(({ prunedRefusalCount }) => prunedRefusalCount > 1);
+    const searchWindow = async (events: EventProgress[]) => {
+      for await (const entries of reader.readWindow(events[0]!.event.expiry_position)) {
+        for (const entry of entries.filter(({ id }) => this.openEvents.has(id))) {
+          const [progress, receipt] = [this.openEvents.get(entry.id), await reader.fetchReceipt(entry)];
+          if (!receipt) throw new Error(`no server proves position ${entry.position}`);
+          if (progress) this.finishEvent(progress, { outcome: "saved", receipt: this.restoreBody(receipt, progress.event) });
+        }
+        if (!events.some(({ id }) => this.openEvents.has(id))) return;
+      }
+      events.forEach((progress) => this.finishEvent(progress, { outcome: "expired" }));
+    };
+    for (let events; !this.signal.aborted && (events = listEvents()).length > 0; ) {
+      const expiryPosition = events[0]!.event.expiry_position;
+      await searchWindow(events.filter(({ event }) => event.expiry_position === expiryPosition)).catch(() => sleepFor(RETRY_DELAY_MS, this.signal));
+    }
   }
 
   private async postBulk(attempt: Attempt, events: EventProgress[], errors: Map<EventProgress, Error>): Promise<void> {
     const [{ federation, signal }, { url }, decoder, startTime] = [this, attempt, new FrameDecoder(events.length), performance.now()];
+    let requestTime = startTime;
     const recordFrame = async ({ state, eventIndexes, group, error }: Frame) => {
       if (error) eventIndexes.forEach((index) => errors.set(events[index]!, error));
       if (!group) return;
-      await this.recordReceipts(url, state, async (isUrgent) => {
+      await this.recordReceipts(url, requestTime, state, async (isUrgent) => {
         await this.positionTracker.checkCommittee(url, group.certificate, signal);
         return timeSlicer.runSteps(verifyGroupInSteps(federation, group, events), signal, { isUrgent });
       });
@@ -228,6 +260,8 @@ export class Submission {
       frameChecks.catch(() => undefined);
     };
     const onHeaders = () => {
+      // The poll then overlaps the commit, and does not share the uplink with the upload.
+      requestTime = this.positionTracker.startConfirmation();
       if (!this.failedUrls.has(url)) this.servers.promoteServer(url);
       this.uploadTime ??= performance.now();
       attempt.measuredBytes = (sumBytes(events) * ATTEMPT_TIMEOUT_MS) / 2 / (performance.now() - startTime);
@@ -239,13 +273,13 @@ export class Submission {
   }
 
   /** Ends the events whose receipts, which share one certificate, `verify` returns. */
-  private async recordReceipts(url: string, state: string | undefined, verify: (isUrgent: boolean) => Promise<Receipt<EventEntry>[]>): Promise<void> {
+  private async recordReceipts(url: string, requestTime: number, state: string | undefined, verify: (isUrgent: boolean) => Promise<Receipt<EventEntry>[]>): Promise<void> {
     // Behind the checks of unsent events, the receipt of a saved one would time out. A liar's repeated receipts must not starve those checks.
     const verification = verify(!this.failedUrls.has(url));
     // A download of the chain is the server's delay, and not that of the client's queue.
     this.receiptCheck = Promise.race([verification.catch(() => undefined), timeSlicer.runStep(() => undefined)]);
     const receipts = await verification;
-    await this.confirmEpoch(state);
+    await this.confirmEpoch(requestTime, state);
     runSteps(this.positionTracker.recordCertificate(receipts[0]!.certificate));
     this.servers.promoteServer(url);
     for (const receipt of receipts) {
@@ -254,14 +288,14 @@ export class Submission {
     }
   }
 
-  private async confirmEpoch(state: string | undefined): Promise<void> {
-    await Promise.race([this.positionTracker.confirmEpoch(state), sleepFor(this.timeoutMs / 3, this.signal)]);
+  private async confirmEpoch(requestTime: number, state: string | undefined): Promise<void> {
+    await Promise.race([this.positionTracker.confirmEpoch(requestTime, state), sleepFor(this.timeoutMs / 3, this.signal)]);
     this.signal.throwIfAborted();
   }
 
   /** Records the errors of one request. Throws if a request for the proof of an expiry fails. */
   private async recordFailures(url: string, errors: Map<EventProgress, Error>): Promise<void> {
-    const expiredEvents = [];
+    const [expiredEvents, prunedEvents]: [EventProgress[], EventProgress[]] = [[], []];
     for (const [progress, error] of errors) {
       progress.error = error;
       if (hasReason(error, "conflict")) this.controller.abort();
@@ -269,8 +303,19 @@ export class Submission {
       progress.unansweredRequestCount--;
       if (error.status === 410) expiredEvents.push(progress);
       if ([400, 401, 403, 413].includes(error.status)) progress.finalUrls.add(url);
+      if (error.code === "history_pruned") prunedEvents.push(progress);
     }
+    if (prunedEvents.length > 0) void this.recordPrunedEvents(prunedEvents);
     if (expiredEvents.length > 0) await this.recordExpiries(url, expiredEvents, true);
+  }
+
+  /** Starts the search of the log after an event's second refusal. */
+  private async recordPrunedEvents(events: EventProgress[]): Promise<void> {
+    // A liar cannot cause a search for an event that the other servers could still save.
+    const isOverdue = ({ event }: EventProgress) => this.servers.urls.length === 1 || event.expiry_position <= this.positionTracker.getKnownPosition();
+    if (!events.every(isOverdue)) await this.positionTracker.refreshEpoch(this.signal);
+    events.filter(isOverdue).forEach((progress) => progress.prunedRefusalCount++);
+    this.prunedSearch ??= this.searchPrunedEvents().finally(() => (this.prunedSearch = undefined));
   }
 
   /** Requests the statements of one server for `events`. Throws if a request fails. */
@@ -289,8 +334,9 @@ export class Submission {
     const [{ federation, positionTracker, signal }, ids] = [this, events.map(({ id }) => id)];
     const from = Math.max(1, Math.min(...events.map(({ event }) => event.expiry_position)) - federation.genesis.parameters.replay_window);
     const formatScope = (epoch: number) => `${epoch}/${federation.configurationNumber}`;
+    const requestTime = positionTracker.startConfirmation();
     const reply = await this.servers.sendRequest(url, `/v1/proofs/absence?ids=${ids.join()}&from=${from}`, { signal });
-    await this.confirmEpoch(reply.state);
+    await this.confirmEpoch(requestTime, reply.state);
     const verifyStatement = () => {
       const verified = verifyAbsenceStatement(federation, parseReply(reply.body), from, ids);
       return { ...verified, scope: formatScope(verified.epoch) };

@@ -25,15 +25,24 @@ const POSSIBLE_VERDICTS: Record<EventKind, Verdict[]> = {
   control: ["accepted", "unauthorized", "approved", "enacted"],
 };
 
-/** Checks every field of a receipt's JSON, alone or in an API reply, and returns the receipt. Throws a `VerificationError`. */
-export function verifyReceipt(federation: Federation, json: unknown, { allowsWithheldBody = false } = {}): Receipt {
+/**
+ * Checks every field of a receipt's JSON, alone or in an API reply, and returns the receipt. Throws a `VerificationError`.
+ * With `allowsSuperseded`, the result may prove only what retired keys or a void epoch have signed.
+ */
+export function verifyReceipt(federation: Federation, json: unknown, { allowsWithheldBody = false, allowsSuperseded = false } = {}): Receipt {
   const receipt = runSteps(verifyReceiptInSteps(federation, json));
+  if (!allowsSuperseded) checkNotSuperseded(federation, receipt.certificate, receipt.entry.position);
   const isErased = receipt.order && decodeOrder(receipt.order.entry)?.stage === "enacted";
   if (!allowsWithheldBody && !isErased) checkBodies(federation, [receipt.entry]);
   return receipt;
 }
 
-/** The entry's body may be withheld. */
+function checkNotSuperseded(federation: Federation, certificate: Certificate, position: number): void {
+  const cause = "the signatures are valid, but the chain shows that the certificate's keys are retired or that a resume has followed it";
+  requireCondition(!federation.isSuperseded(certificate), "superseded", `${cause}, so it does not prove that the log has position ${position}`);
+}
+
+/** The entry's body may be withheld, and the certificate may be superseded. */
 export function* verifyReceiptInSteps(federation: Federation, json: unknown): Steps<Receipt> {
   const receipt = parseReceipt(json);
   const { entry, order, certificate } = receipt;
@@ -52,7 +61,7 @@ export function* verifyOrderInSteps(federation: Federation, included: IncludedEn
   const order = decodeOrder(included.entry);
   requireCondition(order, "order", `the entry at position ${included.entry.position} is no approved or enacted order`);
   // A change of the policy cancels all open orders, so only the latest one matters.
-  federation.orders.addOrder(order, included.entry.day, certificate.checkpoint, federation.findConfiguration().parameters);
+  federation.orders.addOrder(order, included.entry, certificate.checkpoint, federation.findConfiguration().parameters);
   return order;
 }
 
@@ -66,7 +75,8 @@ function* verifyEntryInSteps(federation: Federation, { entry, proof }: IncludedE
 
 /** Checks a binary page that must start at `firstPosition` and withhold no body, and returns its entries. */
 export function verifyPage(federation: Federation, page: Uint8Array, firstPosition: number): Entry[] {
-  const { entries } = runSteps(verifyPageInSteps(federation, page, firstPosition));
+  const { entries, certificate } = runSteps(verifyPageInSteps(federation, page, firstPosition));
+  if (entries.length > 0) checkNotSuperseded(federation, certificate!, firstPosition);
   checkBodies(federation, entries);
   return entries;
 }

@@ -57,8 +57,8 @@ test("queued submissions share requests of up to 48 KiB", TEST_OPTIONS, async (c
 
 test("a submission asks no further server until its queued receipt proves invalid", TEST_OPTIONS, async (context) => {
   let [unblockQueue, requestCount] = [(): void => undefined, 0];
-  const forgeReceipt: RequestListener = (_, response) => {
-    if (requestCount++ === 0) unblockQueue = blockQueue(context);
+  const forgeReceipt: RequestListener = ({ method }, response) => {
+    if (method === "POST" && requestCount++ === 0) unblockQueue = blockQueue(context);
     // Without the certificate, the poll before the first receipt would wait for a mocked timer.
     response.end(JSON.stringify({ receipt: { ...receipt, entry: { ...receipt.entry, position: 0 } }, certificate: receipt.certificate }));
   };
@@ -73,7 +73,7 @@ test("a submission asks no further server until its queued receipt proves invali
   while (runSteps.mock.callCount() === computationCount) await waitForTurn();
   context.mock.timers.tick(6000);
   await waitForTurn();
-  assert.equal(request.mock.callCount(), 1);
+  assert.equal(request.mock.calls.filter((call) => call.result?.method === "POST").length, 1);
   unblockQueue();
   assert.equal((await submission).outcome, "saved");
 });

@@ -130,6 +130,11 @@ test("dashboard looks up entries and accounts behind a TLS proxy with a path pre
     await submitLookup(page, query);
     assert.deepEqual(await readLookup(page, summary), {});
   }
+  const prunedReply = { committed_position: 2, day: 0, state: "current", code: "not_found", first_indexed_position: 2 };
+  await page.route("**/v1/events/*", (route) => route.fulfill({ status: 404, json: prunedReply }));
+  await submitLookup(page, post.id);
+  assert.deepEqual(await readLookup(page, /can search events only from position 2/), {});
+  await page.unroute("**/v1/events/*");
 
   await page.locator("#state.current").waitFor();
   cluster.sendSignal(0, "SIGKILL");

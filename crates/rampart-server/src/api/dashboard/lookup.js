@@ -58,6 +58,9 @@ async function resolveQuery(query) {
     if (event.receipt) return ["Entry", event, listEntryFields(event.receipt.entry)];
     const account = await fetchOptional(`v1/accounts/${query}`);
     if (account.account) return ["Account", account, listAccountFields(account)];
+    if (event.first_indexed_position > 1) {
+      return [`No account has this key. This server can search events only from position ${formatNumber(event.first_indexed_position)}, so ask an archive for an earlier one`, event, {}];
+    }
     return [event.code ? "No event has this ID, and no account has this key" : "The event is pending on this server", event, {}];
   }
   if (!/^\d+$/.test(query) || !Number.isSafeInteger(Number(query)) || Number(query) < 1) {

@@ -1,0 +1,90 @@
+// Omitted matches, pruned events and the stubs of erasure orders.
+
+import assert from "node:assert/strict";
+import type { RequestListener } from "node:http";
+import { test } from "node:test";
+import { type SignedEvent, verifyReceipt } from "../src/index.js";
+import { type Branch, connectClient, createFederation, founders, serveBranch, signEvent } from "./branch.js";
+import { sendJson } from "./mock-servers.js";
+import { TEST_OPTIONS } from "./support.js";
+
+/** Returns a server that has pruned all of `branch`. */
+const servePruned = (branch: Branch): RequestListener => (request, response) => {
+  if (request.method === "POST" || request.url!.includes("kind=")) sendJson(response, 503, { code: "history_pruned", first_indexed_position: 99 });
+  else if (request.url!.startsWith("/v1/events/")) sendJson(response, 404, { code: "not_found", first_indexed_position: 99 });
+  else serveBranch(branch)(request, response);
+};
+
+test("a filtered read reports a rollback of the log that it continues", TEST_OPTIONS, async (context) => {
+  const old = founders.addPosts("old", 3);
+  const { next, cursor } = await (await connectClient(context, [serveBranch(old)])).fetchEntries({ kind: "post" });
+  const continueRead = async (branch: Branch) => (await connectClient(context, [serveBranch(branch)])).fetchEntries({ kind: "post", from: next, cursor });
+  for (const postCount of [1, 3, 5]) await assert.rejects(continueRead(founders.startEpoch(1).addPosts("new", postCount)), { name: "RollbackError" });
+  const matches = await continueRead(old.startEpoch(1).addPosts("new", 2));
+  assert.equal(matches.entries.length, 2);
+  assert.match(matches.cursor!, /^v1\.8\.1\./);
+});
+
+test("one server cannot omit a match, even if no other answers the filter", TEST_OPTIONS, async (context) => {
+  const branch = founders.addEvent(signEvent("moderation", "ban", 0)).addPosts("later", 1);
+  const omitMatches: RequestListener = (request, response) => serveBranch(branch)(Object.assign(request, { url: request.url!.replace("kind=moderation", "kind=vote") }), response);
+  for (const listeners of [[omitMatches, serveBranch(branch, 50)], [omitMatches, servePruned(branch)], [serveBranch(founders), serveBranch(branch, 50)]]) {
+    for (const order of ["asc", "desc"] as const) {
+      const { entries, isComplete } = await (await connectClient(context, listeners)).fetchEntries({ kind: "moderation", order });
+      assert.deepEqual([entries, isComplete], [[branch.entries[3]], true]);
+    }
+  }
+});
+
+test("a filtered read takes each body from the server that has it", TEST_OPTIONS, async (context) => {
+  const client = await connectClient(context, [serveBranch(founders.removeBody(1)), serveBranch(founders.removeBody(3))]);
+  assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, founders.entries);
+});
+
+test("an event is absent only on the word of enough servers with the whole log", TEST_OPTIONS, async (context) => {
+  const [{ id }, pruning, archive] = [founders.entries[2]!, servePruned(founders), serveBranch(founders)];
+  const client = await connectClient(context, [pruning, pruning, archive, archive]);
+  assert.deepEqual([await client.fetchEvent(id), await client.fetchEvent("01".repeat(32))], [founders.buildReceipt(3), undefined]);
+  const liar: RequestListener = (_, response) => sendJson(response, 404, { code: "not_found", first_indexed_position: 1 });
+  const failing: RequestListener = (_, response) => sendJson(response, 500, { code: "storage_error" });
+  for (const [listeners, code] of [[[pruning, pruning], "history_pruned"], [[liar, pruning], "history_pruned"], [[liar, failing], "unavailable"]] as const) {
+    await assert.rejects((await connectClient(context, [...listeners])).fetchEvent(id), { code });
+  }
+});
+
+test("the retry of a pruned event finds its outcome in the log", TEST_OPTIONS, async (context) => {
+  const [savedEvent, expiredEvent] = [signEvent("post", "saved", 0, 6), signEvent("post", "expired", 0, 6)];
+  const branch = founders.addEvent(savedEvent).addPosts("later", 3);
+  const client = await connectClient(context, [servePruned(branch.removeBody(4)), servePruned(branch.removeBody(4))]);
+  const result = await client.submitEvent(savedEvent);
+  assert.ok(result.outcome === "saved", result.outcome);
+  assert.deepEqual(verifyReceipt(createFederation(), result.receipt).entry, branch.entries[3]);
+  assert.equal((await client.submitEvent(expiredEvent)).outcome, "expired");
+});
+
+/** Returns a log whose position 4 has an order with `verdict` for position 3, and a server that answers a lookup with the stub and that order. */
+function serveOrderedStub(verdict: "approved" | "enacted"): [Branch, RequestListener] {
+  const record = Buffer.from(`00${"01000000"}${"0300000000000000"}${founders.entries[2]!.id}`, "hex");
+  const branch = founders.addEvent(signEvent("control", record, 0), verdict).removeBody(3);
+  const { entry, proof } = branch.buildReceipt(4);
+  const receipt = { ...branch.buildReceipt(3), order: { entry, proof } };
+  return [branch, (request, response) => (request.url!.startsWith("/v1/events") ? sendJson(response, 200, { receipt }) : serveBranch(branch)(request, response))];
+}
+
+test("a cancelled order excuses no stub", TEST_OPTIONS, async (context) => {
+  const [approved, liar] = serveOrderedStub("approved");
+  const cancelled = approved.activateChange([], { "erasure_policy.grace_days": 90 });
+  cancelled.entries[2] = founders.entries[2]!;
+  for (const branch of [approved, cancelled]) {
+    const client = await connectClient(context, [liar, serveBranch(branch, 50)]);
+    assert.deepEqual((await client.fetchEvent(founders.entries[2]!.id))?.entry, branch.entries[2]);
+  }
+});
+
+test("the receipts of an erased event verify offline", TEST_OPTIONS, async (context) => {
+  const [client, { id, event }] = [await connectClient(context, [serveOrderedStub("enacted")[1]]), founders.entries[2]!];
+  verifyReceipt(createFederation(), await client.fetchEvent(id));
+  const result = await client.submitEvent(event as SignedEvent);
+  assert.ok(result.outcome === "saved", result.outcome);
+  verifyReceipt(createFederation(), result.receipt);
+});

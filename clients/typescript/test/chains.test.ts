@@ -1,0 +1,110 @@
+// Retired keys, and rollbacks across changes of members.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, type Entry, type SignedEvent, verifyPage, verifyReceipt } from "../src/index.js";
+import { type Branch, connectClient, createFederation, founders, serveBranch } from "./branch.js";
+import { sendJson } from "./mock-servers.js";
+import { TEST_OPTIONS } from "./support.js";
+
+const ALL_SIGNERS = [0, 1, 2];
+const resumed = founders.startEpoch(1).addPosts("new", 1);
+const changedAgain = resumed.activateChange([1]).addPosts("new", 9);
+
+async function assertNotSaved(client: Client, branch: Branch): Promise<void> {
+  const { id, event } = branch.entries.at(-1)!;
+  assert.equal((await client.submitEvent(event as SignedEvent, { timeoutMs: 4500 })).outcome, "unknown");
+  assert.equal(await client.fetchEvent(id).catch(() => undefined), undefined);
+}
+
+async function readLog(client: Client, { entries: { length } }: Branch): Promise<Entry[]> {
+  const entries = [];
+  for await (const entry of client.followFeed(1, { lastPosition: length, signal: AbortSignal.timeout(30_000), onError() {} })) entries.push(entry);
+  return entries;
+}
+
+test("one slow member outdates any number of retired founders", TEST_OPTIONS, async (context) => {
+  const [members, forked] = [founders.addPosts("true", 2).activateChange(ALL_SIGNERS).addPosts("true", 1), founders.addPosts("forked", 1)];
+  const listeners = [serveBranch(forked), serveBranch(forked), serveBranch(forked), serveBranch(members, 200)];
+  await assertNotSaved(await connectClient(context, listeners), forked);
+  assert.deepEqual(await readLog(await connectClient(context, listeners), members), members.entries);
+});
+
+test("a client that has polled before a rollback accepts no void receipt", TEST_OPTIONS, async (context) => {
+  const voided = founders.addPosts("void", 2);
+  let branch = voided;
+  const client = await connectClient(context, [serveBranch(voided), serveBranch(() => branch, 50), serveBranch(() => branch, 50)]);
+  assert.equal((await client.submitEvent(voided.entries.at(-1)!.event as SignedEvent)).outcome, "saved");
+  branch = resumed;
+  // The duration of the resume.
+  await sleep(600);
+  await assertNotSaved(client, voided);
+});
+
+test("a feed reports a rollback that voids a change of keys", TEST_OPTIONS, async (context) => {
+  for (const [indexes, next] of [[[0], resumed], [ALL_SIGNERS, resumed], [[0], changedAgain]] as [number[], Branch][]) {
+    let branch = founders.activateChange(indexes).addPosts("void", 3);
+    const client = await connectClient(context, [serveBranch(() => branch), serveBranch(() => branch)]);
+    const feed = client.followPages(1, { signal: AbortSignal.timeout(30_000), onError() {} });
+    assert.deepEqual((await feed.next()).value?.entries, branch.entries);
+    branch = next;
+    await assert.rejects(feed.next(), { name: "RollbackError" });
+    // Stolen keys could have signed the log that lacks the change of all signers.
+    if (indexes === ALL_SIGNERS) await assert.rejects(readLog(client, next), { reason: "conflict" });
+    else assert.deepEqual([await readLog(client, next), client.federation.exportChain()], [next.entries, next.getChain()]);
+  }
+});
+
+test("a server with a void chain neither misleads nor stops a new client", TEST_OPTIONS, async (context) => {
+  const voided = founders.activateChange([0]).addPosts("void", 3);
+  for (const branch of [resumed, changedAgain]) {
+    const checkClient = async (liarDelayMs: number) => {
+      const client = await connectClient(context, [serveBranch(voided, liarDelayMs), serveBranch(branch, 200 - liarDelayMs)]);
+      await assertNotSaved(client, voided);
+      assert.equal(await client.fetchPosition(), branch.entries.length);
+    };
+    await Promise.all([0, 200].map(checkClient));
+  }
+});
+
+test("a second resume restores a voided change of keys", TEST_OPTIONS, async (context) => {
+  const restored = founders.activateChange([0]).startEpoch(2).addPosts("restored", 2);
+  const client = await connectClient(context, [serveBranch(resumed), serveBranch(restored, 100)]);
+  assert.equal(await client.fetchPosition(), restored.entries.length);
+});
+
+test("old checkpoints do not end the first poll of a grown federation", TEST_OPTIONS, async (context) => {
+  const grown = founders.activateChange([4, 5, 6]).addPosts("new", 5);
+  const client = await connectClient(context, [serveBranch(founders), serveBranch(founders), serveBranch(grown, 300)]);
+  assert.equal(await client.fetchPosition(), grown.entries.length);
+});
+
+test("a feed repeats a refused request for the chain", TEST_OPTIONS, async (context) => {
+  const members = founders.activateChange([0]).addPosts("new", 1);
+  let refusalCount = 0;
+  const client = await connectClient(context, [
+    (request, response) => (request.url!.includes("configurations") && refusalCount++ === 0 ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response)),
+  ]);
+  assert.deepEqual(await readLog(client, members), members.entries);
+});
+
+test("an old receipt is valid only while the chain vouches for its certificate", () => {
+  const [receipt, page] = [founders.buildReceipt(2), founders.buildPage(new URLSearchParams("from=1&limit=2"))];
+  for (const [branch, isValid] of [
+    [founders.activateChange([0]), true],
+    [founders.activateChange([0, 3]), true],
+    [founders.activateChange([0, 1]), false],
+    [founders.activateChange([0]).activateChange([2]), false],
+    [founders.startEpoch(1).activateChange([]), false],
+  ] as const) {
+    const federation = createFederation();
+    federation.importChain(branch.getChain());
+    for (const verify of [() => verifyReceipt(federation, receipt), () => verifyPage(federation, page, 1)]) {
+      if (isValid) verify();
+      else assert.throws(verify, { reason: "superseded" });
+    }
+    verifyReceipt(federation, receipt, { allowsSuperseded: true });
+    verifyReceipt(federation, branch.buildReceipt(2));
+  }
+});
