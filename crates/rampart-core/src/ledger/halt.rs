@@ -69,7 +69,7 @@ impl HaltReason {
     }
 
     /// Makes the halt durable, unless it is a storage failure or an upgrade ends it.
-    pub(super) fn write_record(
+    pub fn write_record(
         &self,
         store: &mut dyn LedgerStore,
         epoch: Epoch,

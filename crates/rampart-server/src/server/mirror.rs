@@ -4,6 +4,7 @@ use super::{STOP_TIMEOUT, bind_api_listeners, raise_descriptor_limit, start_ledg
 use crate::drivers::Drivers;
 use crate::health::{Health, monitor_disk_space, monitor_health};
 use crate::logging::LogOutput;
+use crate::upstream::{Resume, VOID_TRANSITION_VARIABLE, VoidTransition};
 use crate::{Config, EpochState, Home, ServerHandle, get_version, supervision, upstream};
 use anyhow::{Context as _, Result};
 use futures::future::join4;
@@ -60,11 +61,22 @@ pub(super) async fn serve_until_signal(
         None,
         None,
     )?;
+    let wait_for_restart = async {
+        match upstream::follow_upstreams(&handle).await {
+            Resume::Proven(epoch, void_transition) => (epoch, void_transition),
+            Resume::Unproven(void_transition) => {
+                let path = home.get_chain_path();
+                tracing::error!(path = %path.display(), "if a resume has voided a change of the members, delete this file and data/");
+                drivers.handle_ledger_halt(void_transition.build_halt_reason());
+                std::future::pending().await
+            }
+        }
+    };
     let result = tokio::select! {
         result = crate::api::serve(listeners, handle.clone(), home.clone(), api_descriptor_count, stream_runtime) => {
             result.context("the API has failed").map(|()| None)
         }
-        epoch = upstream::follow_upstreams(&handle) => Ok(Some(epoch)),
+        restart = wait_for_restart => Ok(Some(restart)),
         _ = join4(super::membership::maintain_home(handle.clone(), home.clone(), drivers.clone()), monitor_health(handle.clone()),
             monitor_disk_space(handle.clone(), home.get_data_directory()),
             supervision::notify_systemd(handle.clone(), home.get_data_directory()),
@@ -74,7 +86,7 @@ pub(super) async fn serve_until_signal(
     drivers.stop();
     // Exiting without the thread is as safe as a crash.
     let _ = timeout(STOP_TIMEOUT, spawn_blocking(move || ledger_thread.join())).await;
-    result?.map_or(Ok(()), |epoch| restart_in_epoch(home, &handle, epoch, log_output))
+    result?.map_or(Ok(()), |restart| restart_process(home, &handle, restart, log_output))
 }
 
 fn open_home(home: &Home, config: &Config) -> Result<(Context, Storage)> {
@@ -82,7 +94,10 @@ fn open_home(home: &Home, config: &Config) -> Result<(Context, Storage)> {
     let verifier = FederationVerifier::new(federation.clone())
         .context("genesis.json is invalid")?
         .with_signature_backend(config.select_signature_backend()?);
-    let storage = home.open_mirror_storage(&federation, config)?;
+    let mut storage = home.open_mirror_storage(&federation, config)?;
+    if let Some(void_transition) = VoidTransition::read_environment()? {
+        void_transition.remove_transitions(home, &mut storage.log_store)?;
+    }
     Ok((Context::for_non_member(federation, Arc::new(verifier)), storage))
 }
 
@@ -93,6 +108,15 @@ pub(super) fn restart_in_epoch(
     epoch: Epoch,
     log_output: &LogOutput,
 ) -> Result<()> {
+    restart_process(home, handle, (epoch, None), log_output)
+}
+
+fn restart_process(
+    home: &Home,
+    handle: &ServerHandle,
+    (epoch, void_transition): (Epoch, Option<VoidTransition>),
+    log_output: &LogOutput,
+) -> Result<()> {
     home.write_epoch_state(
         handle.get_federation().id,
         EpochState { epoch, ..EpochState::default() },
@@ -101,5 +125,10 @@ pub(super) fn restart_in_epoch(
     log_output.flush_queue();
     let mut arguments = std::env::args_os();
     let program = arguments.next().context("the process has no program name")?;
-    Err(Command::new(program).args(arguments).exec()).context("cannot restart in the new epoch")
+    let mut command = Command::new(program);
+    match void_transition {
+        Some(it) => command.env(VOID_TRANSITION_VARIABLE, serde_json::to_string(&it)?),
+        None => command.env_remove(VOID_TRANSITION_VARIABLE),
+    };
+    Err(command.args(arguments).exec()).context("cannot restart in the new epoch")
 }

@@ -1,15 +1,16 @@
 //! Polls the upstreams for their certificates and labels, and gives the ledger its targets.
 
 use super::publish_status;
+use super::rollback::{VoidTransition, fetch_replacement};
 use crate::{ServerHandle, read_clock};
-use futures::future::join_all;
+use futures::future::select_all;
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::{LedgerRequest, SyncReply};
 use rampart_core::{LinkEvent, Timestamp};
 use rampart_types::{Checkpoint, CommitCertificate, Epoch, Position, ServerIndex};
-use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The time for which an idle upstream holds a poll. It adds to the mirror's staleness.
 pub(super) const POLL_WAIT: Duration = Duration::from_millis(500);
@@ -37,19 +38,30 @@ struct Target {
 /// Why a poll has failed, and the pause before the next one.
 struct PollError(String, Duration);
 
-/// Follows the upstreams while the server is a mirror. Returns a later epoch once a valid
-/// certificate shows it (R6).
-pub(crate) async fn follow_upstreams(handle: &ServerHandle) -> Epoch {
+/// A resume that a valid certificate has shown (R6).
+#[derive(Clone, Copy)]
+pub(crate) enum Resume {
+    /// The mirror must restart in this epoch, and without this transition.
+    Proven(Epoch, Option<VoidTransition>),
+    /// Most upstreams have left this transition, but retired keys could have signed their log.
+    Unproven(VoidTransition),
+}
+
+/// Follows the upstreams while the server is a mirror, until a resume.
+pub(crate) async fn follow_upstreams(handle: &ServerHandle) -> Resume {
     if handle.uses_upstreams() {
         let key = handle.get_view().certificate.map(|it| get_target_key(&it.checkpoint));
         let poller = Poller {
             handle,
             target: tokio::sync::Mutex::new(Target { key, next_allowed_at: Instant::now() }),
-            later_epoch: Mutex::default(),
+            resume: Mutex::default(),
+            resumed_indexes: Mutex::default(),
         };
         handle.0.inboxes.ledger.push(LedgerInput::Request(LedgerRequest::SetFollower(true)).into());
         let upstream_count = handle.0.upstreams.servers.len();
-        let polls = join_all((0..upstream_count).map(|index| poller.poll_upstream(index)));
+        // The first poll that sees a resume ends all of them, so no frozen upstream delays it.
+        let polls =
+            select_all((0..upstream_count).map(|index| Box::pin(poller.poll_upstream(index))));
         let mut head = handle.watch_head();
         let publish_changes = async {
             while head.changed().await.is_ok() {
@@ -60,8 +72,8 @@ pub(crate) async fn follow_upstreams(handle: &ServerHandle) -> Epoch {
             _ = polls => {}
             () = publish_changes => {}
         }
-        if let Some(epoch) = *poller.later_epoch.lock() {
-            return epoch;
+        if let Some(resume) = *poller.resume.lock() {
+            return resume;
         }
     }
     std::future::pending().await
@@ -71,7 +83,9 @@ struct Poller<'a> {
     handle: &'a ServerHandle,
     /// Locked during a verification, so that the upstreams' equal certificates cost one.
     target: tokio::sync::Mutex<Target>,
-    later_epoch: Mutex<Option<Epoch>>,
+    resume: Mutex<Option<Resume>>,
+    /// The upstreams that have shown a rollback of the chain without proving it.
+    resumed_indexes: Mutex<BTreeSet<usize>>,
 }
 
 impl Poller<'_> {
@@ -79,7 +93,7 @@ impl Poller<'_> {
         let (handle, upstreams) = (self.handle, &self.handle.0.upstreams);
         let url = upstreams.servers[index].client.get_url();
         let (mut is_connected, mut has_failed) = (false, false);
-        while handle.uses_upstreams() && self.later_epoch.lock().is_none() {
+        while handle.uses_upstreams() && self.resume.lock().is_none() {
             let started_at = Instant::now();
             match self.fetch_head(index, is_connected).await {
                 Ok(()) => {
@@ -97,7 +111,9 @@ impl Poller<'_> {
                     self.send_link_event(index, LinkEvent::Disconnected);
                     upstreams.table.lock().record_error(index, error);
                     publish_status(handle);
-                    sleep(pause).await;
+                    if self.resume.lock().is_none() {
+                        sleep(pause).await;
+                    }
                 }
             }
         }
@@ -123,9 +139,15 @@ impl Poller<'_> {
             self.send_link_event(index, LinkEvent::RoundTrip(now - replied_at));
             self.send_link_event(index, LinkEvent::Connected);
         }
-        let mut has_unknown_signers = false;
+        let chain = self.handle.get_chain();
+        let (mut has_unknown_signers, mut is_same_log) =
+            (false, chain.find_last_handover().is_none());
         if let Some(certificate) = certificate {
-            if self.handle.get_chain().has_committee(&certificate.checkpoint.committee_digest) {
+            self.check_epoch(index, &certificate).await?;
+            let epoch = certificate.checkpoint.commit_index.get_epoch();
+            is_same_log = chain.is_current_checkpoint(&certificate.checkpoint)
+                && self.get_stored_epoch().is_none_or(|it| it == epoch);
+            if chain.has_committee(&certificate.checkpoint.committee_digest) {
                 self.raise_target(certificate).await?;
             } else {
                 has_unknown_signers = true;
@@ -135,13 +157,8 @@ impl Poller<'_> {
             }
         }
         let mut table = upstreams.table.lock();
-        // The positions of another federation must confirm nothing.
-        table.record_reply(
-            index,
-            reply.label,
-            complete_until.filter(|_| !has_unknown_signers),
-            now,
-        );
+        // The positions of another federation, of retired members or of another epoch must confirm nothing.
+        table.record_reply(index, reply.label, complete_until.filter(|_| is_same_log), now);
         if has_unknown_signers {
             table.record_unknown_signers(index);
         }
@@ -150,14 +167,56 @@ impl Poller<'_> {
         Ok(())
     }
 
+    /// Fails if `certificate` is of an earlier epoch, or of a later one that lacks a known transition.
+    async fn check_epoch(
+        &self,
+        index: usize,
+        certificate: &CommitCertificate,
+    ) -> Result<(), PollError> {
+        let (handle, epoch) = (self.handle, certificate.checkpoint.commit_index.get_epoch());
+        let (chain, own_epoch) = (handle.get_chain(), handle.get_federation().epoch);
+        if epoch < own_epoch {
+            let error = format!("it is in epoch {epoch}; expected epoch {own_epoch}");
+            return Err(PollError(error, ERROR_RETRY_INTERVAL));
+        }
+        // Once the log is in that epoch, the ledger compares the chain with it.
+        if epoch <= chain.get_latest_epoch() || self.get_stored_epoch() >= Some(epoch) {
+            return Ok(());
+        }
+        let upstreams = &handle.0.upstreams;
+        let mut replacement = None;
+        if !chain.has_committee(&certificate.checkpoint.committee_digest) {
+            let request = fetch_replacement(&upstreams.servers[index].client, &chain);
+            replacement = timeout(POLL_TIMEOUT, request).await.unwrap_or(None);
+        }
+        let certificate = certificate.clone();
+        let verify = move || {
+            let certificate = replacement.as_ref().map_or(&certificate, |it| &it.1);
+            let rollback = match replacement {
+                Some((number, _)) => chain.verify_rollback(number, certificate),
+                None => chain.find_rollback(certificate),
+            }?;
+            let epoch = certificate.checkpoint.commit_index.get_epoch();
+            Some((VoidTransition::new(&chain, rollback, epoch.max(own_epoch)), rollback.is_proven))
+        };
+        let Some((transition, is_proven)) = handle.0.workers.run_job(verify).await else {
+            return Ok(());
+        };
+        let mut indexes = self.resumed_indexes.lock();
+        indexes.insert(index);
+        if is_proven {
+            *self.resume.lock() = Some(Resume::Proven(transition.epoch, Some(transition)));
+        } else if indexes.len() >= upstreams.table.lock().get_majority() {
+            self.resume.lock().get_or_insert(Resume::Unproven(transition));
+        }
+        let error = format!("its log of epoch {epoch} lacks a change of the configuration");
+        Err(PollError(error, ERROR_RETRY_INTERVAL))
+    }
+
     /// Verifies `certificate` and makes it the ledger's target, unless that has its entries.
     async fn raise_target(&self, certificate: Box<CommitCertificate>) -> Result<(), PollError> {
         let (key, own_epoch) =
             (get_target_key(&certificate.checkpoint), self.handle.get_federation().epoch);
-        if key.0 < own_epoch {
-            let error = format!("it is in epoch {}; expected epoch {own_epoch}", key.0);
-            return Err(PollError(error, ERROR_RETRY_INTERVAL));
-        }
         // That upstream is behind a transition.
         if !self.handle.get_chain().is_current_checkpoint(&certificate.checkpoint) {
             return Ok(());
@@ -171,7 +230,7 @@ impl Poller<'_> {
         let started_at = Instant::now();
         let certificate = self.verify_certificate(certificate).await?;
         if is_later_epoch {
-            *self.later_epoch.lock() = Some(key.0);
+            self.resume.lock().get_or_insert(Resume::Proven(key.0, None));
             return Ok(());
         }
         *target =
@@ -194,6 +253,11 @@ impl Poller<'_> {
             let message = format!("its certificate is not valid in this federation: {error}");
             PollError(message, EXCLUSION_DURATION)
         })
+    }
+
+    /// Returns the epoch of the served log, unless that has no commit.
+    fn get_stored_epoch(&self) -> Option<Epoch> {
+        self.handle.get_view().certificate.map(|it| it.checkpoint.commit_index.get_epoch())
     }
 
     fn send_link_event(&self, index: usize, event: LinkEvent) {

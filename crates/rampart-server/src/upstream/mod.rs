@@ -6,11 +6,13 @@
 mod download;
 mod head;
 mod relay;
+mod rollback;
 mod table;
 
 pub(crate) use download::send_envelopes;
-pub(crate) use head::follow_upstreams;
+pub(crate) use head::{Resume, follow_upstreams};
 pub(crate) use relay::relay_events;
+pub(crate) use rollback::{VOID_TRANSITION_VARIABLE, VoidTransition};
 
 use crate::{Config, ServerHandle, read_clock};
 use parking_lot::Mutex;
