@@ -18,7 +18,9 @@ The state must cover shards, with these limits:
 | A marker in `data/` after a complete pass | The first start after the upgrade waits for the pass, and a deleted store or a copy of another member's `data/` has the marker. Rejected |
 | **Facts on the disk** | Chosen. Missing stripe tables show a start at a snapshot. One listing shows absent shards of pruned segments, and one header shows another member's indexes |
 
-Either fact starts a *restoration*, which ends after a complete pass and repair. Stored entries need no shard here, because pruning waits for the shard.
+Either fact starts a *restoration*, which ends after a complete pass and repair. Stored entries need no shard to start one, because pruning waits for the shard.
+The first version kept the restoration only in memory, on the guess that the facts would still show after a restart. They do not: on a copy of a peer's `data/`, pruning has the sampled shard rebuilt first.
+The empty file `restoring-shards` now exists for as long as a restoration runs.
 An unreachable store starts none: a provider's outage and a restart would take servers out of their load balancers. It does lower `fault_margin`.
 
 A new member cannot be told from a wiped one by its disk, so it waits too. It has lost nothing, and the handover protects history, so this is stricter than needed.
@@ -46,4 +48,4 @@ A shard was all or nothing, so one lost stripe would have cost its whole segment
 ## What remains
 
 - A stripe that may be on an absent server keeps the members that lack it `catching_up` until that server returns or an import restores it.
-- A member that restarts after its tables have arrived, with a shard of each name in its store, is `current` before its pass has ended. `unchecked_shard_count` shows that.
+- A member whose store is unreachable at a start is `current`, also if that store is an empty new volume. It reports `shard_store_failed`, and lowers every `fault_margin`.

@@ -94,6 +94,10 @@ impl ObjectStore for DirectoryStore {
         }
     }
 
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        self.0.measure_space()
+    }
+
     fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
         self.0.run_locked(LOCK_FILE_NAME, operation)
     }

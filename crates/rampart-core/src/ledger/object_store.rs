@@ -32,6 +32,11 @@ pub trait ObjectStore: Send + Sync {
         false
     }
 
+    /// Returns the free and the total bytes of the file system that takes new objects, unless it is unbounded.
+    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
+        Ok(None)
+    }
+
     /// Runs `operation` while no other thread or process runs one on this store.
     fn run_locked(&self, _operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {
         Err(io::Error::new(io::ErrorKind::Unsupported, "the object store has no lock"))

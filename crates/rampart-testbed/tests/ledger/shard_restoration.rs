@@ -106,6 +106,43 @@ fn a_copy_of_the_data_of_another_member_awaits_its_own_shards() {
 }
 
 #[test]
+fn a_restart_does_not_end_a_restoration_although_each_shard_has_a_file() {
+    let (mut federation, _) = prune_history(4);
+    federation.network.servers[3].config.history_bytes_per_second = SLOW_BYTES_PER_SECOND;
+    federation.network.stop(3);
+    federation.remove_files(3, "shard-0-");
+    for name in ["shard-1-0", "shard-2-0", "shard-3-0"] {
+        federation.write_file(3, name, &federation.read_file(2, name));
+    }
+    federation.network.start(3);
+    federation.network.run_until(|it| it.servers[3].disk.open_file("shard-0-0").is_ok());
+    federation.network.restart(3);
+    federation.network.run_for(Duration::from_millis(1));
+    federation.wait_until_ready(3);
+    assert_eq!(federation.count_shards(3), federation.get_sealed_count());
+    federation.network.run_for(Duration::from_millis(100));
+    assert!(federation.network.servers[3].disk.open_file("restoring-shards").is_err());
+}
+
+#[test]
+fn a_fast_repair_stops_at_the_reserve() {
+    const TOTAL_BYTES: u64 = 16 << 20;
+    let (mut federation, _) = seal_history(4, 24);
+    federation.network.stop(3);
+    federation.remove_files(3, "shard-");
+    let disk = federation.network.servers[3].disk.clone();
+    let other_bytes = TOTAL_BYTES - TOTAL_BYTES / 16 - disk.get_used_bytes() - 100_000;
+    disk.create_file("other-data").unwrap().set_length(other_bytes).unwrap();
+    disk.set_capacity(Some(TOTAL_BYTES));
+    federation.set_disk_limit(3, DiskLimit::Unlimited);
+    federation.network.run_for(Duration::from_secs(10));
+    assert!(federation.count_shards(3) > 0);
+    // The last stripe has 11 KB of fragments.
+    let free_bytes = TOTAL_BYTES - disk.get_used_bytes();
+    assert!(free_bytes > TOTAL_BYTES / 16 - 20_000, "{free_bytes}");
+}
+
+#[test]
 fn a_wiped_member_is_ready_at_once_only_while_enough_peers_store_all_entries() {
     let (mut federation, _) = seal_history(4, 24);
     for (server, expected) in [(3, [false, false]), (2, [true, true])] {

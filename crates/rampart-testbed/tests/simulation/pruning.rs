@@ -313,8 +313,9 @@ fn events_are_saved_and_a_shard_is_repaired_beside_floods_of_old_reads() -> Test
     Ok(())
 }
 
-#[test]
-fn a_returning_member_keeps_the_unchanged_stripes_if_the_changed_one_is_lost() -> TestResult {
+/// One member misses an order, and two others lose the new generation. Returns whether an entry
+/// of the changed stripe, or else of another stripe of its segment, can be read.
+fn can_read_after_split_generations(is_changed_stripe: bool) -> TestResult<bool> {
     let mut simulation = Simulation::new(create_pruning_scenario(4).with_erasure_policy(0, 10))?;
     wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
     let entries = simulation.get_checker().get_entries().iter();
@@ -338,15 +339,31 @@ fn a_returning_member_keeps_the_unchanged_stripes_if_the_changed_one_is_lost() -
     }
     simulation.start_server(ServerIndex(3))?;
     simulation.run_until("server 3 has removed the erased body", |it| is_replaced(it, 3))?;
-    let position = Position(simulation.list_segments()[0].end as u64);
-    assert!(position > target.position + 8, "the segment has no other stripe");
+    let last_position = Position(simulation.list_segments()[0].end as u64);
+    assert!(last_position > target.position + 8, "the segment has no other stripe");
+    let neighbour = Position(((target.position.0 - 1) ^ 1) + 1);
+    let position = if is_changed_stripe { neighbour } else { last_position };
     for _ in 0..100 {
         if simulation.read_position(ServerIndex(0), position)? {
-            return Ok(());
+            return Ok(true);
         }
         run_rounds(&mut simulation, 1)?;
     }
-    panic!("position {position} is lost");
+    Ok(false)
+}
+
+#[test]
+fn a_returning_member_keeps_the_unchanged_stripes_if_the_changed_one_is_lost() {
+    assert!(can_read_after_split_generations(false).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "known issue ops-36")]
+fn a_stripe_survives_with_one_shard_of_each_generation() {
+    assert!(
+        can_read_after_split_generations(true).unwrap(),
+        "known issue ops-36: the stripe is lost"
+    );
 }
 
 #[test]

@@ -224,10 +224,10 @@ impl History {
         };
         let scope = &mut Scope { stores, goal, log, directory, sources, effects };
         self.server.poll(scope, &mut self.fetcher);
-        self.survey.poll(scope);
         self.repair.update_restoration(scope);
+        self.survey.poll(scope, self.repair.is_restoring());
         let is_member = !goal.get_fragment_indexes().is_empty();
-        let is_surveying = is_member && self.survey.is_pending();
+        let is_surveying = is_member && is_pruned && self.survey.is_pending();
         let lacks_shards = self.repair.lacks_shards()
             || (is_pruned && stores.shards.shards.get_revision().is_none());
         let is_known = lacks_shards || !(is_surveying || joining.is_far_behind());

@@ -1,5 +1,6 @@
 //! Writes one shard from the old one, the stored entries, and what peers send (H5). All of this runs in jobs.
 
+use super::compute_reserve;
 use super::shard_check::ShardTarget;
 use super::stripe::{SealedStripe, StripeDescriptor, merge_fragments};
 use crate::ledger::log::ignore_read_error;
@@ -110,6 +111,11 @@ impl ShardRebuild {
             return Ok(RebuildProgress::Unfinished(self));
         }
         for slot in std::mem::take(&mut self.batch) {
+            // A repair can outrun the pruner's measurements. New shards are beside the tables.
+            let space = stores.shards.tables.measure_space()?;
+            if space.is_some_and(|(free, total)| free < compute_reserve(total)) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let position = slot.descriptor.get_first_position();
             match slot.fragments.filter(|_| !slot.is_lost) {
                 Some(fragments) => {

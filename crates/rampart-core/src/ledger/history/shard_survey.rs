@@ -6,17 +6,23 @@ use crate::ledger::sealing::HistoryStores;
 use rampart_types::Position;
 use std::io;
 
-pub(in crate::ledger) struct SurveyStep {
-    store_revision: u64,
-    has_all_shards: io::Result<bool>,
+/// Exists in the data directory during a restoration. After a restart, the listing alone could not
+/// tell the shards that are not checked yet from the others.
+const MARKER_NAME: &str = "restoring-shards";
+
+pub(in crate::ledger) struct SurveyStep(io::Result<Outcome>);
+
+enum Outcome {
+    Surveyed { store_revision: Option<u64>, is_marked: bool, has_all_shards: bool },
+    Marked(bool),
 }
 
 #[derive(Default)]
 pub(super) struct ShardSurvey {
-    /// The revision of the shard store that was surveyed last.
+    /// The revision of the shard store at the last survey.
     store_revision: Option<u64>,
-    /// Whether a survey has ended, or has been impossible.
-    has_result: bool,
+    /// Whether the marker exists, once a survey has read that.
+    is_marked: Option<bool>,
     has_job: bool,
     retry_at: Timestamp,
 }
@@ -44,39 +50,58 @@ fn has_shards_of_pruned_segments(stores: &HistoryStores, own_indexes: &[u16]) ->
     Ok(stored_indexes.into_iter().flatten().any(|it| own_indexes.binary_search(&it).is_ok()))
 }
 
+/// An outage of the shard store is no loss. Its end changes the revision, so the survey is repeated.
+fn run_survey(stores: &HistoryStores, own_indexes: &[u16]) -> io::Result<Outcome> {
+    let is_marked = stores.shards.tables.read_object(MARKER_NAME, 0..0)?.is_some();
+    let store_revision = stores.shards.shards.get_revision();
+    let result = store_revision.map(|_| has_shards_of_pruned_segments(stores, own_indexes));
+    let has_all_shards = !matches!(result, Some(Ok(false)));
+    Ok(Outcome::Surveyed { store_revision, is_marked, has_all_shards })
+}
+
+fn set_marker(stores: &HistoryStores, is_marked: bool) -> io::Result<Outcome> {
+    match is_marked {
+        true => stores.shards.tables.write_object(MARKER_NAME, &[])?,
+        false => stores.shards.tables.remove_object(MARKER_NAME)?,
+    }
+    Ok(Outcome::Marked(is_marked))
+}
+
 impl ShardSurvey {
     pub fn is_pending(&self) -> bool {
-        !self.has_result
+        self.is_marked.is_none()
     }
 
-    /// Returns whether shards are lost.
-    pub fn handle_step(&mut self, step: SurveyStep, now: Timestamp) -> bool {
-        (self.has_job, self.has_result) = (false, true);
-        match step.has_all_shards {
-            Ok(_) => self.store_revision = Some(step.store_revision),
+    /// Returns whether shards are lost, or a restoration was unfinished at the start.
+    pub fn handle_step(&mut self, SurveyStep(result): SurveyStep, now: Timestamp) -> bool {
+        self.has_job = false;
+        match result {
+            Ok(Outcome::Surveyed { store_revision, is_marked, has_all_shards }) => {
+                self.store_revision = store_revision;
+                let is_first = self.is_marked.replace(is_marked).is_none();
+                return !has_all_shards || (is_first && is_marked);
+            }
+            Ok(Outcome::Marked(is_marked)) => self.is_marked = Some(is_marked),
             Err(_) => self.retry_at = now + RETRY_DELAY,
         }
-        step.has_all_shards.is_ok_and(|it| !it)
+        false
     }
 
-    /// Surveys each revision of the shard store. An outage of that store is no loss.
-    pub fn poll(&mut self, scope: &mut Scope) {
-        let (own_indexes, revision) =
-            (scope.goal.get_fragment_indexes(), scope.stores.shards.shards.get_revision());
-        if own_indexes.is_empty() || self.has_job {
+    /// Surveys each revision of the shard store, and keeps the marker for as long as `is_restoring`.
+    pub fn poll(&mut self, scope: &mut Scope, is_restoring: bool) {
+        let revision = scope.stores.shards.shards.get_revision();
+        let is_survey_due = self.is_pending() || self.store_revision != revision;
+        if self.has_job || !(is_survey_due || self.is_marked != Some(is_restoring)) {
             return;
         }
-        let is_pruned = scope.stores.log.get_first_position() > Position(1);
-        let Some(store_revision) = revision.filter(|_| is_pruned) else {
-            (self.store_revision, self.has_result) = (revision, true);
-            return;
-        };
-        if self.store_revision != revision && scope.effects.check_deadline(self.retry_at) {
-            let own_indexes = own_indexes.to_vec();
+        let own_indexes = scope.goal.get_fragment_indexes().to_vec();
+        if !own_indexes.is_empty() && scope.effects.check_deadline(self.retry_at) {
             self.has_job = true;
             start_job(scope.stores, scope.effects, move |_, stores| {
-                let has_all_shards = has_shards_of_pruned_segments(stores, &own_indexes);
-                Step::Survey(SurveyStep { store_revision, has_all_shards })
+                Step::Survey(SurveyStep(match is_survey_due {
+                    true => run_survey(stores, &own_indexes),
+                    false => set_marker(stores, is_restoring),
+                }))
             });
         }
     }
