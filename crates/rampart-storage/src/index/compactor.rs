@@ -195,11 +195,7 @@ impl IndexCompactor {
 
     /// Returns whether merges must precede rebuilds, because each run holds a descriptor.
     pub fn has_many_runs(&self) -> bool {
-        self.index.get_runs().len() > self.get_max_run_count()
-    }
-
-    fn get_max_run_count(&self) -> usize {
-        MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in
+        self.index.get_runs().len() > MAX_RUNS_PER_FAN_IN * self.config.merge_fan_in
     }
 
     /// Starts the merges that are due, and advances that of the lowest level.
@@ -208,21 +204,17 @@ impl IndexCompactor {
             self.start_merge(inputs, log_size, replay_window)?;
         }
         if self.has_many_runs() && self.merges.is_empty() {
-            self.start_surplus_merge(log_size - replay_window)?;
+            self.start_surplus_merge(log_size, replay_window)?;
         }
         self.advance_merge()
     }
 
-    /// Starts a merge of the adjacent runs with the fewest records, among those before `end_position`.
-    fn start_surplus_merge(&mut self, end_position: Position) -> io::Result<()> {
+    /// Starts a merge of the adjacent runs with the fewest records.
+    fn start_surplus_merge(&mut self, log_size: Position, replay_window: u64) -> io::Result<()> {
         let runs = self.index.get_runs();
-        let runs = &runs[..runs.partition_point(|it| it.descriptor.last_position < end_position)];
-        let windows = runs.windows(self.config.merge_fan_in.max(2));
-        // Runs in the replay window cannot be merged, so they must not cause merges of all others.
-        let inputs = windows
-            .filter(|it| {
-                runs.len() > self.get_max_run_count() / 2 && !it.iter().any(|run| run.is_damaged())
-            })
+        let inputs = (runs.windows(self.config.merge_fan_in.max(2)))
+            .filter(|inputs| !inputs.iter().any(|run| run.is_damaged()))
+            .filter(|inputs| !is_too_large(inputs, log_size, replay_window))
             .min_by_key(|inputs| count_records(inputs));
         let Some(inputs) = inputs else { return Ok(()) };
         let level = inputs.iter().map(|run| run.descriptor.level).fold(1, u8::max);
@@ -261,14 +253,7 @@ impl IndexCompactor {
             let positions = first_position..=run.descriptor.last_position;
             self.segments.count_segments(positions) <= MAX_SEGMENTS_PER_RUN
         })];
-        let [_, .., last_run] = inputs else { return Ok(()) };
-        let last_position = last_run.descriptor.last_position;
-        // Submissions probe the runs inside the replay window. Keeping those runs small keeps the
-        // buckets that they touch from growing with the log.
-        let is_too_large = level > 0
-            && last_position >= log_size - replay_window
-            && count_records(inputs) > replay_window / MERGES_PER_REPLAY_WINDOW;
-        if !is_too_large {
+        if inputs.len() > 1 && (level == 0 || !is_too_large(inputs, log_size, replay_window)) {
             self.insert_merge(level, level + 1, inputs)?;
         }
         Ok(())
@@ -296,6 +281,13 @@ impl IndexCompactor {
         }
         Ok(Progress::Advanced)
     }
+}
+
+/// Submissions probe the runs inside the replay window. Keeping those runs small keeps the buckets
+/// that they touch from growing with the log.
+fn is_too_large(inputs: &[Arc<Run>], log_size: Position, replay_window: u64) -> bool {
+    inputs.last().is_some_and(|run| run.descriptor.last_position >= log_size - replay_window)
+        && count_records(inputs) > replay_window / MERGES_PER_REPLAY_WINDOW
 }
 
 fn count_records(runs: &[Arc<Run>]) -> u64 {

@@ -79,7 +79,11 @@ fn truncation_of_open_runs_raises_no_signal_and_heals() {
 
 #[test]
 fn the_number_of_runs_does_not_grow_with_the_number_of_segments() {
-    let mut genesis = build_federation(REPLAY_WINDOW).genesis;
+    [REPLAY_WINDOW, 1_000_000].into_iter().for_each(check_runs_of_small_segments);
+}
+
+fn check_runs_of_small_segments(replay_window: u64) {
+    let mut genesis = build_federation(replay_window).genesis;
     genesis.parameters.insert("segment_bytes".into(), rampart_types::ParameterValue::Integer(1024));
     let (disk, federation) = (create_disk(), rampart_types::Federation::new(genesis).unwrap());
     let (shared_disk, config) = (Arc::new(disk.clone()), StorageConfig::small());
