@@ -122,14 +122,18 @@ fn count_positions(positions: &RangeInclusive<Position>) -> u64 {
 }
 
 pub(super) async fn get_entries(api: &Arc<Api>, request: &Request) -> ApiResult {
-    let page = PageRequest::parse(&request.head, api.handle.get_label().committed_position)?;
+    // `latest` refers to the label of the reply.
+    let mut snapshot = Snapshot::capture(&api.handle);
+    let page = PageRequest::parse(&request.head, snapshot.position)?;
     let (lease, deadline) = (&request.lease, Instant::now() + page.wait);
     let wait = if page.order == Order::Ascending && page.from > page.to {
         Duration::ZERO
     } else {
         page.wait
     };
-    let snapshot = Snapshot::capture_at(&api.handle, page.from, wait).await;
+    if snapshot.position < page.from {
+        snapshot = Snapshot::capture_at(&api.handle, page.from, wait).await;
+    }
     if page.is_search {
         return get_matches(api, lease, page, snapshot, deadline).await;
     }

@@ -276,3 +276,30 @@ async fn the_client_and_tail_verify_matches() {
         run_rampart(cluster.get_directory(), &command).expect_failure(2, cause);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_descending_page_starts_at_the_position_of_its_label() {
+    let cluster = TestCluster::start_with(1, |spec| {
+        spec.test_account_count = 3;
+        spec.config_overrides.insert("round_interval_ms".into(), 1.into());
+    });
+    let is_done = std::sync::atomic::AtomicBool::new(false);
+    let (cluster, is_done, runtime) = (&cluster, &is_done, tokio::runtime::Handle::current());
+    tokio::task::block_in_place(|| {
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(move || {
+                    while !is_done.load(std::sync::atomic::Ordering::Relaxed) {
+                        let body = cluster.get_json(0, "/v1/entries?order=desc&limit=1").body;
+                        let position = body["entries"][0]["position"].as_u64().unwrap_or(0);
+                        assert_eq!(body["committed_position"], position);
+                    }
+                });
+            }
+            for nonce in 0..150 {
+                runtime.block_on(cluster.save_events(&[sign_post(cluster, 0, nonce)]));
+            }
+            is_done.store(true, std::sync::atomic::Ordering::Relaxed);
+        })
+    });
+}
