@@ -36,6 +36,8 @@ pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
 pub use policy::race_requests;
 pub use rampart_types::api::FeedCursor;
+#[doc(hidden)]
+pub use request_size::RequestSize;
 pub use search::{EntryQuery, Matches};
 pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};

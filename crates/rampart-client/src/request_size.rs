@@ -13,12 +13,19 @@ const SHRINK_FACTOR: usize = 8;
 const LARGE_REQUEST_BYTES: usize = INITIAL_BULK_BYTES / SHRINK_FACTOR;
 
 /// The size limit of a request, which all submissions of a client share. One event always fits.
-pub(crate) struct RequestSize {
+pub struct RequestSize {
     max_bytes: AtomicUsize,
     is_measured: AtomicBool,
 }
 
+impl Default for RequestSize {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl RequestSize {
+    /// Starts at a size that the minimum link carries.
     pub fn new() -> Self {
         Self { max_bytes: INITIAL_BULK_BYTES.into(), is_measured: false.into() }
     }
@@ -44,7 +51,7 @@ impl RequestSize {
 }
 
 /// A request until the headers of its reply. It adapts the limit when it ends or is cancelled.
-pub(crate) struct Upload<'a> {
+pub struct Upload<'a> {
     size: &'a RequestSize,
     byte_count: usize,
     target_duration: Duration,

@@ -2,6 +2,7 @@
 
 mod faults;
 mod proxy;
+mod relay;
 #[path = "../support/mod.rs"]
 mod support;
 

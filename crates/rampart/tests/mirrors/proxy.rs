@@ -1,12 +1,13 @@
 //! An upstream that misbehaves: an HTTP/1 proxy in front of an honest server.
 
 use rampart_core::protocol::{LedgerMessage, Payload, SyncReply};
-use rampart_types::api::{BulkFrame, BulkOutcomes, Label, ServerState};
+use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, Label, ServerState};
 use rampart_types::{Event, Position, encode};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -21,7 +22,15 @@ pub enum Fault {
     DropSubmissions,
     /// Repeats the last head as `current`, and answers nothing else.
     RepeatHead,
+    /// Refuses each submitted event as `overloaded`, after 4 s.
+    RefuseLate,
+    /// Refuses each submitted event as `account_refused`.
+    RefuseAccount,
+    /// Passes submissions on one at a time at [`SLOW_BYTES_PER_SECOND`], and drops those that take 10 s.
+    SlowUplink,
 }
+
+const SLOW_BYTES_PER_SECOND: f64 = 60_000.0;
 
 pub struct FaultyProxy {
     pub url: String,
@@ -33,6 +42,7 @@ struct ProxyState {
     fault: Mutex<Fault>,
     fault_count: AtomicUsize,
     last_head_reply: Mutex<Vec<u8>>,
+    uplink: Mutex<()>,
 }
 
 impl FaultyProxy {
@@ -44,6 +54,7 @@ impl FaultyProxy {
             fault: fault.into(),
             fault_count: AtomicUsize::new(0),
             last_head_reply: Mutex::default(),
+            uplink: Mutex::default(),
         });
         let shared_state = state.clone();
         std::thread::spawn(move || {
@@ -67,12 +78,30 @@ impl FaultyProxy {
 }
 
 impl ProxyState {
+    /// Returns whether `byte_count` bytes have passed within a server's timeout for a body.
+    fn wait_for_uplink(&self, byte_count: usize) -> bool {
+        let deadline = Instant::now() + Duration::from_secs(10);
+        let _guard = self.uplink.lock().unwrap();
+        let duration = Duration::from_secs_f64(byte_count as f64 / SLOW_BYTES_PER_SECOND);
+        std::thread::sleep(duration.min(deadline.saturating_duration_since(Instant::now())));
+        Instant::now() < deadline
+    }
+
     fn answer_request(&self, mut stream: TcpStream) -> io::Result<()> {
         let (head, body) = read_request(&stream)?;
         let (fault, is_sync) = (*self.fault.lock().unwrap(), head.starts_with("POST /v1/sync"));
+        let is_submission = head.starts_with("POST /v1/events");
+        if fault == Fault::SlowUplink && is_submission && !self.wait_for_uplink(body.len()) {
+            return Ok(());
+        }
         let false_reply = match fault {
-            Fault::DropSubmissions if head.starts_with("POST /v1/events") => {
-                build_pending_reply(&body)
+            Fault::DropSubmissions if is_submission => build_bulk_reply(&body, None),
+            Fault::RefuseAccount if is_submission => {
+                build_bulk_reply(&body, Some(ErrorCode::AccountRefused))
+            }
+            Fault::RefuseLate if is_submission => {
+                std::thread::sleep(Duration::from_secs(4));
+                build_bulk_reply(&body, Some(ErrorCode::Overloaded))
             }
             Fault::RepeatHead if body.is_empty() => self.last_head_reply.lock().unwrap().clone(),
             Fault::WithholdEntries | Fault::RepeatHead if is_sync && !body.is_empty() => Vec::new(),
@@ -125,7 +154,8 @@ fn change_reply(reply: &[u8], fault: Fault) -> Option<Vec<u8>> {
     Some([head, &encode(&reply)].concat())
 }
 
-fn build_pending_reply(mut events: &[u8]) -> Vec<u8> {
+/// Refuses all `events` with `code`, or else calls them pending.
+fn build_bulk_reply(mut events: &[u8], code: Option<ErrorCode>) -> Vec<u8> {
     let mut event_indexes = Vec::new();
     while let Ok(length) = Event::get_encoded_length(events) {
         event_indexes.push(event_indexes.len() as u16);
@@ -133,7 +163,11 @@ fn build_pending_reply(mut events: &[u8]) -> Vec<u8> {
     }
     let (committed_position, state) = (Position(0), ServerState::Current);
     let label = Label { committed_position, day: Default::default(), state };
-    let body = BulkFrame { label, outcomes: BulkOutcomes::Unknown { event_indexes } }.encode();
+    let outcomes = match code {
+        Some(code) => BulkOutcomes::Refused { code, event_indexes },
+        None => BulkOutcomes::Unknown { event_indexes },
+    };
+    let body = BulkFrame { label, outcomes }.encode();
     let head = format!(
         "HTTP/1.1 200 OK\r\nRampart-Position: 0\r\nRampart-Day: 0\r\nRampart-State: current\r\n\
          Connection: close\r\nContent-Length: {}\r\n\r\n",
