@@ -3,6 +3,7 @@
 use crate::clock::{CpuWaitMeter, measure_cpu_time};
 use crate::encoding_scheduler::EncodingScheduler;
 use crate::health::StallDetector;
+use crate::home::ErasureWatcher;
 use crate::mailbox::Mailbox;
 use crate::network::{LinkSettings, Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
@@ -23,6 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
 
 const MAINTENANCE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const HALTED_ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause after writing ahead, in multiples of that write's duration. A group commit may wait
 /// for such a write, so a disk with a slow fsync does fewer of them.
 const WRITE_AHEAD_PAUSE_FACTOR: u32 = 2;
@@ -54,6 +56,8 @@ pub(crate) struct Drivers {
     /// The ledger thread's busy time that consensus has not been given.
     ledger_busy_time: Mutex<Duration>,
     is_stopped: AtomicBool,
+    /// Whether the API has stopped too. After a halt it serves the stored log.
+    is_shut_down: AtomicBool,
     /// Whether consensus has stopped for a fork, while the ledger and the links continue.
     is_forked: AtomicBool,
 }
@@ -75,6 +79,7 @@ impl Drivers {
             encoding_scheduler: EncodingScheduler::start()?.into(),
             ledger_busy_time: Mutex::default(),
             is_stopped: AtomicBool::new(false),
+            is_shut_down: AtomicBool::new(false),
             is_forked: AtomicBool::new(false),
         }))
     }
@@ -97,6 +102,11 @@ impl Drivers {
 
     /// Ends all loops. Nothing that is signed afterwards leaves the process.
     pub fn stop(&self) {
+        self.is_shut_down.store(true, Relaxed);
+        self.stop_machines();
+    }
+
+    fn stop_machines(&self) {
         self.is_stopped.store(true, Relaxed);
         self.network.iter().for_each(Network::stop);
         self.wal_writes.close();
@@ -109,7 +119,7 @@ impl Drivers {
     }
 
     fn halt(&self, error: &anyhow::Error) {
-        self.stop();
+        self.stop_machines();
         self.handle.0.health.record_halt(error);
     }
 
@@ -336,12 +346,33 @@ impl Drivers {
     /// Does the log's background work until the server stops. It runs at normal priority, because
     /// it holds locks that the ledger may wait for.
     pub fn run_maintenance(&self, maintenance: &LogMaintenance, home: crate::Home) -> Result<()> {
-        let mut order_recorder = crate::home::OrderRecorder::open(home.clone())?;
-        let mut erasure_watcher = crate::home::ErasureWatcher::new(home);
+        let mut erasure_watcher = ErasureWatcher::new(home.clone());
+        if let Err(error) = self.maintain_log(maintenance, home, &mut erasure_watcher) {
+            self.halt(&error);
+        }
+        // A halted server writes nothing, but still serves its log (E6).
+        while !self.is_shut_down.load(Relaxed) {
+            if let Some(events) = erasure_watcher.read_changed_events() {
+                maintenance.withhold_erased_bodies(&events);
+            }
+            std::thread::sleep(HALTED_ERASURE_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn maintain_log(
+        &self,
+        maintenance: &LogMaintenance,
+        home: crate::Home,
+        erasure_watcher: &mut ErasureWatcher,
+    ) -> Result<()> {
+        let mut order_recorder = crate::home::OrderRecorder::open(home)?;
         let mut scrubber = maintenance.create_scrubber();
         let mut indexer = maintenance.create_filter_indexer();
         while !self.is_stopped.load(Relaxed) {
-            erasure_watcher.apply_changes(maintenance)?;
+            if let Some(events) = erasure_watcher.read_changed_events() {
+                maintenance.set_erased_events(events).context("cannot erase bodies")?;
+            }
             order_recorder.record_orders(maintenance)?;
             let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot build an index of filtered reads");

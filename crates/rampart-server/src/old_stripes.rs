@@ -19,17 +19,43 @@ const MIN_CHARGE_BYTES: usize = 4 << 10;
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// The limit on a reader's wait for its turn and its stripe.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time for which a stripe with a missing body is served. An upstream server can regain that
+/// body without notice.
+const INCOMPLETE_STRIPE_LIFETIME: Duration = Duration::from_secs(2);
 /// The requester of [`ServerHandle::read_stripe`], which is no connection.
 const LOCAL_REQUESTER: u64 = u64::MAX;
 
 /// `None` until the ledger has answered.
 type FetchResult = Option<Option<Arc<SealedStripe>>>;
 
+struct CachedStripe {
+    stripe: Arc<SealedStripe>,
+    received_at: Instant,
+    /// The log's body revision at the start of the fetch.
+    body_revision: u64,
+}
+
+impl CachedStripe {
+    /// Returns whether the reasons for its stubs still hold at `body_revision` (E2).
+    fn has_valid_stubs(&self, body_revision: u64) -> bool {
+        self.stripe.is_canonical
+            || self.body_revision == body_revision
+                && self.received_at.elapsed() < INCOMPLETE_STRIPE_LIFETIME
+    }
+}
+
+struct Fetch {
+    sender: watch::Sender<FetchResult>,
+    body_revision: u64,
+    /// A fetch keeps it after its readers have gone.
+    _permit: OwnedSemaphorePermit,
+}
+
 struct State {
     /// The most recently used one is last.
-    cache: VecDeque<Arc<SealedStripe>>,
-    /// By the stripe's first position. A fetch keeps its permit after its readers have gone.
-    fetches: BTreeMap<Position, (watch::Sender<FetchResult>, OwnedSemaphorePermit)>,
+    cache: VecDeque<CachedStripe>,
+    /// By the stripe's first position.
+    fetches: BTreeMap<Position, Fetch>,
     /// The earliest start of the next fetch of each requester that is waiting or in debt.
     requesters: BTreeMap<u64, Arc<sync::Mutex<Instant>>>,
     /// The earliest start of any fetch.
@@ -65,12 +91,13 @@ impl OldStripes {
         state.next_fetch_at =
             state.next_fetch_at.max(now.checked_sub(BURST_DURATION).unwrap_or(now))
                 + self.compute_charge(stripe.as_deref());
-        let mut byte_count: usize = state.cache.iter().map(|it| it.bytes.len()).sum();
+        let mut byte_count: usize = state.cache.iter().map(|it| it.stripe.bytes.len()).sum();
         while let Some(evicted) = state.cache.pop_front_if(|_| byte_count > MAX_CACHED_BYTES) {
-            byte_count -= evicted.bytes.len();
+            byte_count -= evicted.stripe.bytes.len();
         }
-        state.cache.extend(stripe.clone());
-        if let Some((sender, _)) = state.fetches.remove(&position) {
+        if let Some(Fetch { sender, body_revision, .. }) = state.fetches.remove(&position) {
+            let build_row = |stripe| CachedStripe { stripe, received_at: now, body_revision };
+            state.cache.extend(stripe.clone().map(build_row));
             sender.send_replace(Some(stripe));
         }
     }
@@ -79,16 +106,18 @@ impl OldStripes {
     fn find_stripe(
         &self,
         position: Position,
-        is_usable: impl Fn(&SealedStripe) -> bool,
+        is_usable: impl Fn(&CachedStripe) -> bool,
     ) -> Option<watch::Receiver<FetchResult>> {
         let state = &mut *self.state.lock();
-        let index = state.cache.iter().rposition(|it| *it.get_positions().start() == position);
+        let index =
+            state.cache.iter().rposition(|it| *it.stripe.get_positions().start() == position);
         match index.and_then(|index| state.cache.remove(index)).filter(|it| is_usable(it)) {
-            Some(stripe) => {
-                state.cache.push_back(stripe.clone());
+            Some(cached) => {
+                let stripe = cached.stripe.clone();
+                state.cache.push_back(cached);
                 Some(watch::channel(Some(Some(stripe))).1)
             }
-            None => state.fetches.get(&position).map(|it| it.0.subscribe()),
+            None => state.fetches.get(&position).map(|it| it.sender.subscribe()),
         }
     }
 
@@ -96,7 +125,8 @@ impl OldStripes {
     async fn read_stripe(
         &self,
         (requester, position): (u64, Position),
-        is_usable: impl Fn(&SealedStripe) -> bool,
+        body_revision: u64,
+        is_usable: impl Fn(&CachedStripe) -> bool,
         start_fetch: impl FnOnce(),
     ) -> Option<Arc<SealedStripe>> {
         if let Some(receiver) = self.find_stripe(position, &is_usable) {
@@ -115,7 +145,8 @@ impl OldStripes {
         let started_at = Instant::now();
         let receiver = {
             let fetches = &mut self.state.lock().fetches;
-            fetches.entry(position).or_insert((watch::Sender::new(None), permit)).0.subscribe()
+            let fetch = Fetch { sender: watch::Sender::new(None), body_revision, _permit: permit };
+            fetches.entry(position).or_insert(fetch).sender.subscribe()
         };
         start_fetch();
         let stripe = receive_stripe(receiver).await;
@@ -163,9 +194,17 @@ impl ServerHandle {
         if inbox.is_closed() {
             return None;
         }
-        let is_usable = |stripe: &SealedStripe| self.get_log_reader().is_latest_stripe(stripe);
+        let log = self.get_log_reader();
+        let is_usable = |it: &CachedStripe| {
+            log.is_latest_stripe(&it.stripe) && it.has_valid_stubs(log.get_body_revision())
+        };
         let start_fetch = || inbox.push(LedgerInput::ReadStripe(position).into());
-        let read = self.0.old_stripes.read_stripe((requester, position), is_usable, start_fetch);
+        let read = self.0.old_stripes.read_stripe(
+            (requester, position),
+            log.get_body_revision(),
+            is_usable,
+            start_fetch,
+        );
         timeout(READ_TIMEOUT, read).await.ok()?
     }
 }
@@ -180,7 +219,7 @@ mod tests {
         let (stripes, started_at) = (OldStripes::new(MIN_CHARGE_BYTES as u64), Instant::now());
         let read = async |requester, index| {
             let start_fetch = || stripes.complete_fetch(Position(index), None);
-            stripes.read_stripe((requester, Position(index)), |_| true, start_fetch).await;
+            stripes.read_stripe((requester, Position(index)), 0, |_| true, start_fetch).await;
             started_at.elapsed().as_secs()
         };
         let read_later = async {

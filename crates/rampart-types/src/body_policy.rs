@@ -186,6 +186,13 @@ impl Entry {
         stub
     }
 
+    /// Replaces each stub of `entries` with the entry at its index in `others`, which must be a
+    /// verified run from the same position.
+    pub fn restore_bodies(entries: &mut [Self], others: &[Self]) {
+        let pairs = entries.iter_mut().zip(others).filter(|(entry, _)| entry.is_stub());
+        pairs.for_each(|(entry, other)| entry.clone_from(other));
+    }
+
     /// Returns whether this is an authorized control event, which is never a stub (E2).
     pub fn is_control_record(&self) -> bool {
         matches!(&self.content, EntryContent::Event { event, verdict }

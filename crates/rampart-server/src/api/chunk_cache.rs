@@ -24,6 +24,8 @@ struct Chunk {
     text: Vec<u8>,
     /// The offset in `text` of each entry's event, and then the length of `text`.
     offsets: Vec<usize>,
+    /// Whether it has a pruned stub that is not final. Its body can return without a new body revision.
+    has_provisional_stub: bool,
 }
 
 /// The most recently started chunks, by first position, oldest first.
@@ -73,7 +75,11 @@ impl ChunkCache {
         let load_chunk = || {
             let positions = first_position..=api.handle.get_label().committed_position;
             api.read_history(class, lease, chunk_bytes / TYPICAL_ENTRY_BYTES, move |log| {
-                Ok(encode_chunk(&log.read_entries(positions, chunk_bytes)?))
+                let (entries, policy) =
+                    (log.read_entries(positions, chunk_bytes)?, log.get_body_policy());
+                let has_provisional_stub = first_position < log.get_first_position()
+                    && entries.iter().any(|it| policy.is_withheld(it));
+                Ok(Chunk { has_provisional_stub, ..encode_chunk(&entries) })
             })
         };
         let chunk = cell.get_or_try_init(load_chunk).await?;
@@ -91,6 +97,7 @@ impl ChunkList {
         max_chunk_count: usize,
     ) -> (Position, Arc<OnceCell<Chunk>>) {
         let mut chunks = self.0.lock();
+        chunks.retain(|(_, cell)| !cell.get().is_some_and(|chunk| chunk.has_provisional_stub));
         let found_chunk = chunks.iter().rev().find(|(first_position, cell)| {
             let entry_count = cell.get().map_or(1, |chunk| chunk.offsets.len() as u64 - 1);
             (*first_position..*first_position + entry_count).contains(&position)
@@ -120,5 +127,5 @@ fn encode_chunk(entries: &[Entry]) -> Chunk {
         text.extend(b"\n\n");
     }
     offsets.push(text.len());
-    Chunk { text, offsets }
+    Chunk { text, offsets, has_provisional_stub: false }
 }

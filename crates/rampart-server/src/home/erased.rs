@@ -79,18 +79,14 @@ impl ErasureWatcher {
         Self { home, file_version: Some(Default::default()) }
     }
 
-    /// An unreadable file leaves the previous list in force.
-    pub fn apply_changes(&mut self, maintenance: &LogMaintenance) -> Result<()> {
+    /// Returns the list if it has changed. An unreadable file leaves the previous list in force.
+    pub fn read_changed_events(&mut self) -> Option<ErasedEvents> {
         let metadata = self.home.get_erased_path().metadata().ok();
         let version = metadata.map(|it| (it.ino(), it.size(), it.ctime(), it.ctime_nsec()));
-        if std::mem::replace(&mut self.file_version, version) != version {
-            match self.home.read_erased_events() {
-                Ok(events) => {
-                    maintenance.set_erased_events(events).context("cannot erase bodies")?
-                }
-                Err(error) => tracing::error!("{error:#}; the previous erasures stay in force"),
-            }
+        if std::mem::replace(&mut self.file_version, version) == version {
+            return None;
         }
-        Ok(())
+        let result = self.home.read_erased_events();
+        result.inspect_err(|it| tracing::error!("{it:#}; the previous erasures stay in force")).ok()
     }
 }

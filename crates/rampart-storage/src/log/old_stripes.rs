@@ -32,18 +32,19 @@ impl LogReader {
         let entries = stripe.ok_or(StoreError::MissingStripe(anchor))?.entries.iter();
         let mut entries =
             Vec::from_iter(entries.filter(|it| positions.contains(&it.position)).cloned());
+        // Fragments reproduce an erased body, and a resume may have given its event another position.
+        let is_erased =
+            |it: &&mut Entry| self.log.withheld.is_erased(&it.get_id()) && !it.is_control_record();
+        entries.iter_mut().filter(is_erased).for_each(Entry::remove_body);
         self.log.remove_withheld_bodies(&mut entries);
         Ok(Some(entries))
     }
 }
 
 impl Log {
-    /// Fragments reproduce the bodies that this server must not serve.
-    fn remove_withheld_bodies(&self, entries: &mut [Entry]) {
-        let is_erased =
-            |it: &&mut Entry| self.withheld.is_erased(&it.get_id()) && !it.is_control_record();
-        entries.iter_mut().filter(is_erased).for_each(Entry::remove_body);
-        self.withheld.orders.get_policy().withhold_bodies(entries);
+    /// Removes the bodies that this server must not serve.
+    pub(super) fn remove_withheld_bodies(&self, entries: &mut [Entry]) {
+        self.withheld.list_read_policies().iter().for_each(|it| it.withhold_bodies(entries));
     }
 }
 

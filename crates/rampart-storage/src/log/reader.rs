@@ -78,10 +78,11 @@ impl LogReader {
         let Some(entries) = self.read_old_stripe(first, &positions)? else {
             let (bytes, count) =
                 self.log.read_encoded_entries(&self.log.get_served_tip(), positions, max_bytes)?;
-            let (policy, federation_id) =
-                (self.get_body_policy(), self.log.segments.get_federation_id());
-            let bytes =
-                policy.withhold_encoded_bodies(federation_id, first..=first + count - 1, bytes);
+            let (policies, federation_id) =
+                (self.log.withheld.list_read_policies(), self.log.segments.get_federation_id());
+            let bytes = policies.iter().try_fold(bytes, |bytes, policy| {
+                policy.withhold_encoded_bodies(federation_id, first..=first + count - 1, bytes)
+            });
             return Ok((bytes.map_err(|error| StoreError::Io(format!("stored {error}")))?, count));
         };
         let mut bytes = Vec::new();
@@ -198,7 +199,7 @@ impl LogReader {
             for position in self.log.ids.find_candidates(id, positions)? {
                 let mut entry = tree.read_entry(position)?;
                 if entry.get_id() == *id {
-                    self.get_body_policy().withhold_bodies(std::slice::from_mut(&mut entry));
+                    self.log.remove_withheld_bodies(std::slice::from_mut(&mut entry));
                     return Ok(Some((entry, tree.prove_inclusion(position, log_size)?)));
                 }
             }

@@ -1,7 +1,7 @@
 //! The bodies that the operator has erased (E6), and the stubs whose bodies are still missing (E2).
 //!
-//! An erasure appends the entry's stub, which readers see at once because the last record of a
-//! position counts. A rewrite of the segment then drops the earlier record.
+//! Readers omit an erased body without a disk write. The erasure appends the entry's stub, because
+//! the last record of a position counts. A rewrite of the segment then drops the earlier record.
 
 use super::orders::OrderedBodies;
 use super::{Log, LogMaintenance};
@@ -11,7 +11,7 @@ use crate::error::{LogResult, ignore_corruption};
 use crate::segment::{RewriteEnd, Segment, list_stored_segments};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::StoreError;
-use rampart_types::{CommitIndex, Entry, ErasureTarget, EventId, Position};
+use rampart_types::{BodyPolicy, CommitIndex, Entry, ErasureTarget, EventId, Position};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{io, sync::Arc};
@@ -29,6 +29,8 @@ pub(super) struct WithheldBodies {
     disk: Arc<dyn Disk>,
     /// Every write of entries holds the read lock, so no body is written after its erasure.
     erased_events: RwLock<ErasedEvents>,
+    /// Has the erased events as approved targets. Readers take it, so no disk operation holds it.
+    local_policy: RwLock<BodyPolicy>,
     /// See [`LogMaintenance::set_former_targets`].
     formerly_ordered_events: RwLock<Arc<HashSet<EventId>>>,
     pub orders: OrderedBodies,
@@ -62,6 +64,7 @@ impl WithheldBodies {
             stubs: Mutex::new(read_sealed_file(&*disk, FILE_NAME)?.unwrap_or_default()),
             disk,
             erased_events: RwLock::default(),
+            local_policy: RwLock::default(),
             cancelled_at: Mutex::default(),
             revision: AtomicU64::new(0),
         })
@@ -70,6 +73,20 @@ impl WithheldBodies {
     pub fn is_erased(&self, id: &EventId) -> bool {
         self.erased_events.read().contains_key(id)
             || self.formerly_ordered_events.read().contains(id)
+    }
+
+    /// Returns the policies whose targets readers get as stubs: that of the orders, and the operator's.
+    pub fn list_read_policies(&self) -> [BodyPolicy; 2] {
+        [self.orders.get_policy(), self.local_policy.read().clone()]
+    }
+
+    fn set_local_policy(&self, events: &ErasedEvents) {
+        let targets = events.iter().map(|(&id, &position)| ErasureTarget { position, id });
+        let mut policy = BodyPolicy::default();
+        policy.approved.insert_order(Position(0), &Vec::from_iter(targets));
+        if std::mem::replace(&mut *self.local_policy.write(), policy.clone()) != policy {
+            self.increment_revision();
+        }
     }
 
     pub fn set_formerly_ordered_events(&self, ids: HashSet<EventId>) {
@@ -156,15 +173,23 @@ impl WithheldBodies {
 impl super::LogReader {
     /// Returns the erased events whose bodies reads omit now. A change raises the body revision.
     pub fn list_erased_events(&self) -> ErasedEvents {
-        self.log.withheld.erased_events.read().clone()
+        let targets = self.log.withheld.local_policy.read().approved.clone();
+        let targets = targets.iter_targets(Position(0)..=Position(u64::MAX));
+        targets.map(|(target, _)| (target.id, target.position)).collect()
     }
 }
 
 impl LogMaintenance {
-    /// Replaces the list of erased events. Readers get their stubs when this returns, and
-    /// [`Self::run_step`] removes their bodies from the disk. The ledger fetches all others again.
+    /// Makes readers omit the bodies of `events` instead of the earlier ones, and writes nothing.
+    pub fn withhold_erased_bodies(&self, events: &ErasedEvents) {
+        self.0.withheld.set_local_policy(events);
+    }
+
+    /// Replaces the list of erased events. Readers get their stubs when this returns, also with an
+    /// error. [`Self::run_step`] removes their bodies from the disk. The ledger fetches all others again.
     pub fn set_erased_events(&self, events: ErasedEvents) -> Result<(), StoreError> {
         let (log, withheld) = (&*self.0, &self.0.withheld);
+        withheld.set_local_policy(&events);
         log.guard_write(|| {
             let mut erased_events = withheld.erased_events.write();
             withheld.update_stubs(|stubs| {
@@ -186,17 +211,20 @@ impl LogMaintenance {
 
 impl Log {
     /// Appends the stub of each served entry whose erasure is incomplete, and returns those erasures.
-    /// A damaged entry waits for its repair, and one before the log for the backfill.
+    /// A damaged entry waits for its repair. One before the log is returned unread, because a file that
+    /// an installation or the backfill has left can hold it.
     pub(super) fn append_erased_stubs(&self) -> LogResult<Vec<ErasureTarget>> {
         let (withheld, log_size) = (&self.withheld, self.get_served_tip().get_log_size());
         let mut candidates = withheld.erased_events.read().clone();
-        let (stubs, stored_positions) =
-            (withheld.stubs.lock(), self.segments.get_first_position()..=log_size);
-        candidates
-            .retain(|id, it| stored_positions.contains(it) && stubs.get(it) != Some(&Some(*id)));
+        let stubs = withheld.stubs.lock();
+        candidates.retain(|id, it| *it <= log_size && stubs.get(it) != Some(&Some(*id)));
         drop(stubs);
         let mut erasures = Vec::new();
         for (id, position) in candidates {
+            if position < self.segments.get_first_position() {
+                erasures.push(ErasureTarget { position, id });
+                continue;
+            }
             let entries = ignore_corruption(self.segments.read_entries(position..=position, 1))?;
             // A resume may have given the position to another event.
             let Some(entries) = entries.filter(|it| it[0].get_id() == id) else { continue };

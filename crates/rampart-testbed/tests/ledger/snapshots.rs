@@ -409,6 +409,52 @@ fn the_backfill_stores_no_erased_body_and_passes_one_that_all_peers_have_erased(
 }
 
 #[test]
+fn a_local_erasure_removes_a_body_from_a_segment_before_the_installed_snapshot() {
+    const BODY: [u8; 100] = [b'l'; 100];
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    let event = sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &BODY);
+    let entry = federation.commit(&[event]).remove(0);
+    federation.seal_segments(10);
+    federation.network.stop(JOINER);
+    federation.seal_segments(30);
+    federation.drop_requests(is_backfill);
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    assert!(has_bytes(&federation, JOINER, &BODY));
+    let maintenance = &federation.network.get_process(JOINER).maintenance;
+    maintenance.set_erased_events([(entry.get_id(), entry.position)].into()).unwrap();
+    federation.network.run_for(Duration::from_secs(1));
+    assert!(federation.get_joiner_log().get_first_position() > entry.position);
+    let disk = &federation.network.servers[JOINER].disk;
+    assert!(rampart_storage::is_erasure_complete(disk, &entry.get_id(), entry.position).unwrap());
+    let file = disk.open_file(&format!("entries-{:020}", 1)).unwrap();
+    let bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
+    assert!(!bytes.windows(BODY.len()).any(|window| window == BODY));
+}
+
+#[test]
+fn the_backfill_combines_the_bodies_of_peers_that_have_each_erased_another() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    let events = [b'x', b'y', b'z']
+        .map(|byte| sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &[byte; 100]));
+    let entries = federation.commit(&events);
+    federation.seal_segments(20);
+    for (server, entry) in entries.iter().enumerate() {
+        let maintenance = &federation.network.get_process(server).maintenance;
+        maintenance.set_erased_events([(entry.get_id(), entry.position)].into()).unwrap();
+    }
+    // No later request for a missing body can hide a stored stub.
+    federation.drop_requests(|it| matches!(it, DataRequest::UnverifiedEntries(_)));
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    federation
+        .network
+        .run_until(|network| network.get_process(JOINER).log.get_first_position() == Position(1));
+    let positions = entries[0].position..=entries[2].position;
+    assert_eq!(federation.get_joiner_log().read_entries(positions, usize::MAX).unwrap(), entries);
+}
+
+#[test]
 fn an_order_erases_a_body_of_an_incomplete_backfill_whose_offsets_are_lost() {
     erase_incomplete_backfill(0);
 }

@@ -8,6 +8,7 @@ use rampart_server::Home;
 use rampart_storage::{
     AccountFile, ErasedEvents, FileDisk, is_erasure_complete, open_log_read_only,
 };
+use rampart_types::api::{CauseCode, ErrorCode};
 use rampart_types::{Entry, Federation, MAX_JSON_INTEGER, Position};
 use std::time::{Duration, Instant};
 use std::{io, path::PathBuf, sync::Arc};
@@ -50,16 +51,12 @@ pub fn run_erase(arguments: EraseArguments, output: Output) -> Result<()> {
         "is no longer erased. The running server fetches it if a peer has it"
     } else {
         let disk = Arc::new(FileDisk::open_read_only(&home.get_data_directory())?);
-        let first_position;
-        (events, first_position) = find_events(&home, disk.clone(), &federation, &positions)?;
+        events = find_events(&home, disk.clone(), &federation, &positions)?;
         home.update_erased_events(|erased| {
             erased.extend(&events);
             Ok(())
         })?;
-        let (pruned_events, stored_events) =
-            events.clone().into_iter().partition(|it| it.1 < first_position);
-        remove_bodies(&home, &federation, &disk, &stored_events)?;
-        wait_for_stubs(&home, &federation, &pruned_events)?;
+        remove_bodies(&home, &federation, &disk, &events)?;
         archived_files.extend(rampart_storage::Disk::list_files(&*disk)?.into_keys());
         archived_files.retain(|name| name.starts_with("archived-"));
         "is erased on this server"
@@ -93,28 +90,37 @@ fn fetch_pruned_entry(home: &Home, federation: &Federation, position: Position) 
     Ok(reply.body.entry.to_entry_or_stub(&federation.id)?)
 }
 
-/// Waits until the running server has read the erasures of the pruned `events`.
-fn wait_for_stubs(home: &Home, federation: &Federation, events: &ErasedEvents) -> Result<()> {
-    let deadline = Instant::now() + REWRITE_TIMEOUT;
-    for position in events.values() {
-        while !fetch_pruned_entry(home, federation, *position)?.is_stub() {
-            ensure!(
-                Instant::now() < deadline,
-                "the erasure at position {position} is recorded, but the server still serves the body"
-            );
-            std::thread::sleep(POLL_INTERVAL);
-        }
+/// Fails if the running server has halted and so rewrites no segment, once it withholds the body at
+/// `position`. A server that does not reply passes.
+fn check_not_halted(home: &Home, position: Position) -> Result<()> {
+    let halt_reason = crate::cli::block_on(async {
+        let server = ServerClient::new(&select_url(None, home)?)?;
+        let status = server.get_status().await?.body;
+        // A fork stops only consensus.
+        let is_forked = status.causes.iter().any(|it| it.code == CauseCode::ForkedLog);
+        let Some(reason) = status.halt_reason.filter(|_| !is_forked) else { return Ok(None) };
+        let is_served = match server.get_entries(position, 1).await {
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryPruned) => false,
+            page => page?.body.entries.iter().flat_map(|it| &it.event).any(|it| it.body.is_some()),
+        };
+        Ok((!is_served).then_some(reason))
+    });
+    match halt_reason {
+        Ok(Some(reason)) => bail!(
+            "the server no longer serves the body at position {position}, but it has halted \
+             ({reason}), so the body is still on the disk; stop the server and repeat this command"
+        ),
+        _ => Ok(()),
     }
-    Ok(())
 }
 
-/// Returns the events at `positions`, unless one of them cannot be erased, and the first stored position.
+/// Returns the events at `positions`, unless one of them cannot be erased.
 fn find_events(
     home: &Home,
     disk: Arc<FileDisk>,
     federation: &Federation,
     positions: &[Position],
-) -> Result<(ErasedEvents, Position)> {
+) -> Result<ErasedEvents> {
     let log = open_log_read_only(disk, federation, AccountFile::default())
         .context("cannot read the log")?;
     let find_event = |position: &Position| {
@@ -138,7 +144,7 @@ fn find_events(
         ensure!(event.get_body_length() > 0, "the event at position {position} has an empty body");
         Ok((event.get_id(), *position))
     };
-    Ok((positions.iter().map(find_event).collect::<Result<_>>()?, log.get_first_position()))
+    positions.iter().map(find_event).collect()
 }
 
 /// Waits for the running server's rewrites, or does them while no server has locked `data/`.
@@ -154,6 +160,7 @@ fn remove_bodies(
             let is_running = FileDisk::open(&home.get_data_directory())
                 .is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy);
             if is_running {
+                check_not_halted(home, *position)?;
                 std::thread::sleep(POLL_INTERVAL);
             } else {
                 let config = home.read_config()?;
@@ -167,7 +174,7 @@ fn remove_bodies(
                 is_running && Instant::now() < deadline
                     || is_erasure_complete(disk, id, *position)?,
                 "the erasure at position {position} is recorded, but the body is still on the disk; \
-                 a running server removes it once the segment has no damaged entry, unless it is halted"
+                 a running server removes it once the segment has no damaged entry"
             );
         }
     }

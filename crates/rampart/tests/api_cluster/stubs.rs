@@ -311,6 +311,29 @@ async fn commits_a_wiped_server_and_a_mirror_continue_after_all_servers_have_era
 }
 
 #[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_halted_server_withholds_an_erased_body_and_erase_reports_the_remaining_copy() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let (mut cluster, entries) = start_cluster_with_body(4).await;
+    let (home, server) = (cluster.get_home(0), cluster.connect_server(0));
+    let (_old_stream, _) = open_stream(&server).await;
+    let process = rampart::cluster::ServerProcess::find(&home).unwrap().unwrap();
+    let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
+    prlimit(Pid::from_raw(process.get_pid() as i32), Resource::Fsize, limit).unwrap();
+    wait_until("the server halts", || cluster.get_json(0, "/v1/status").body["state"] == "halted");
+
+    run_erase(&cluster, &home, "--position 2").expect_failure(1, "stop the server and repeat");
+    let json_stub = json!(JsonEntry::from(&entries[1].to_stub()));
+    assert_eq!(cluster.get_json(0, "/v1/entries?from=2").body["entries"][0], json_stub);
+    assert_eq!(cluster.get_json(0, "/v1/proofs/inclusion?position=2").body["entry"], json_stub);
+    assert_eq!(cluster.get_json(0, &format!("/v1/events/{}", entries[1].get_id())).status, 451);
+    assert_eq!(json!(open_stream(&server).await.1), json_stub);
+    cluster.kill(0);
+    run_erase(&cluster, &home, "--position 2").expect_success();
+    assert!(!has_body(&home));
+}
+
+#[tokio::test]
 async fn erase_refuses_what_has_no_erasable_body() {
     let cluster = TestCluster::start(1, 1);
     let home = cluster.get_home(0);

@@ -137,3 +137,39 @@ fn a_pruned_body_leaves_shards_and_exports_and_an_old_export_does_not_return_it(
         [1, 1, 0]
     );
 }
+
+#[test]
+fn a_mirror_serves_a_pruned_stub_only_while_both_upstreams_lack_that_body() {
+    let cluster = start_cluster_with_policy();
+    let directory = cluster.get_directory();
+    let mut mirror = TestMirror::start(&cluster, &cluster.get_urls()[..2]);
+    let (home, max_disk_bytes) =
+        (Home::new(directory.join(&mirror.home)), Some(DiskLimit::Bytes(1)));
+    home.write_config(&Config { max_disk_bytes, ..home.read_config().unwrap() }).unwrap();
+    mirror.restart();
+    let [first, second, shared] = [5000, 5001, 5002].map(|account| {
+        let arguments = format!("keygen --output {account}.key --test-account {account}");
+        run_rampart(directory, &arguments).expect_success();
+        let options = format!("--server {} --key {account}.key", cluster.get_url(0));
+        let arguments = format!("submit --json {options} --kind registration --body x");
+        run_rampart(directory, &arguments).expect_json(0)["entry"]["position"].as_u64().unwrap()
+    });
+    assert!(shared <= 32, "position {shared} is beyond the first stripe");
+    register_accounts(&cluster, 10..2600);
+    mirror.wait_for_status("prunes", |it| {
+        it["history"]["first_indexed_position"].as_u64() > Some(32)
+    });
+    let run_erase = |server: usize, options: String| {
+        run_rampart(directory, &format!("erase --home server-{server} {options}")).expect_success()
+    };
+    run_erase(0, format!("--position {first} --position {shared}"));
+    run_erase(1, format!("--position {second} --position {shared}"));
+    let is_stub = |position: u64| {
+        let page = fetch_body(&mirror.url, &format!("/v1/entries?from={position}&limit=1"));
+        assert!(page.contains("\"body\":"), "{page}");
+        page.contains("\"body\":null")
+    };
+    assert_eq!([first, second, shared].map(is_stub), [false, false, true]);
+    run_erase(1, format!("--position {shared} --undo"));
+    wait_until("the mirror serves the restored body", || !is_stub(shared));
+}

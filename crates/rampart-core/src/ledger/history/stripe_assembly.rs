@@ -20,9 +20,10 @@ pub(super) struct StripeAssembly {
     /// `None` until the table has been read.
     pub descriptor: Option<StripeDescriptor>,
     fragments: Option<VerifiedFragments>,
-    /// The canonical stripe, or else the longest one with the sealed subtree root.
+    /// The canonical stripe, or else one with every body that a peer has sent.
     pub stripe: Option<Arc<SealedStripe>>,
     /// The peers that have sent the right entries with other bodies than the canonical ones.
+    /// Each of them has sent every stub of `stripe`.
     pub stub_senders: ServerSet,
     /// The peers whose data contradicts the table, until the fetcher takes them.
     pub invalid_senders: ServerSet,
@@ -74,7 +75,7 @@ impl StripeAssembly {
                     .is_some(),
                 Contribution::Entries(entries) => descriptor
                     .verify_stripe(context, encode_entries(&entries, policy))
-                    .map(|it| self.add_candidate(sender, it))
+                    .map(|it| self.add_candidate((context, policy), &descriptor, sender, it))
                     .is_some(),
             };
             if !is_valid {
@@ -89,13 +90,25 @@ impl StripeAssembly {
         self.fragments.take_if(|_| self.stripe.as_ref().is_some_and(|it| it.is_canonical));
     }
 
-    fn add_candidate(&mut self, sender: ServerIndex, stripe: SealedStripe) {
+    fn add_candidate(
+        &mut self,
+        (context, policy): (&Context, &BodyPolicy),
+        descriptor: &StripeDescriptor,
+        sender: ServerIndex,
+        stripe: SealedStripe,
+    ) {
         if !stripe.is_canonical {
             self.stub_senders.insert(sender);
         }
-        let get_rank = |it: &SealedStripe| (it.is_canonical, it.bytes.len());
-        if self.stripe.as_ref().is_none_or(|it| get_rank(it) < get_rank(&stripe)) {
-            self.stripe = Some(stripe.into());
+        match &self.stripe {
+            Some(known) if known.is_canonical => {}
+            Some(known) if !stripe.is_canonical => {
+                let mut entries = known.entries.clone();
+                Entry::restore_bodies(&mut entries, &stripe.entries);
+                let merged = descriptor.verify_stripe(context, encode_entries(&entries, policy));
+                self.stripe = merged.map(Arc::new);
+            }
+            _ => self.stripe = Some(stripe.into()),
         }
     }
 }

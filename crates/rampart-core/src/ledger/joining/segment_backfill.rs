@@ -12,10 +12,8 @@ use crate::ledger::{LedgerConfig, StoreError};
 use crate::protocol::{DataRequest, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{
-    BodyPolicy, ConfigurationChain, Entry, Position, Seal, ServerIndex, ServerSet,
-};
-use std::{sync::Arc, time::Duration};
+use rampart_types::{BodyPolicy, ConfigurationChain, Entry, Position, Seal, ServerIndex};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The request timeouts after which entries that no peer has sent are decoded from fragments.
 const STALL_TIMEOUT_COUNT: u32 = 6;
@@ -47,8 +45,10 @@ struct Segment {
     /// The log up to the last verified entry.
     frontier: MerkleFrontier,
     stage: Stage,
-    /// The peers whose replies for the missing range have lacked a body.
-    stub_senders: ServerSet,
+    /// The first entries of the missing range, with every body that a peer has sent, if one still lacks its body.
+    incomplete_entries: Vec<Entry>,
+    /// The number of those entries that each peer has sent.
+    sent_entry_counts: BTreeMap<ServerIndex, usize>,
 }
 
 pub(in crate::ledger) struct SegmentStep {
@@ -64,7 +64,8 @@ impl Segment {
             frontier: stored.table.previous_frontier.clone(),
             stored,
             stage: Stage::Reading,
-            stub_senders: ServerSet::EMPTY,
+            incomplete_entries: Vec::new(),
+            sent_entry_counts: BTreeMap::new(),
         })
     }
 
@@ -147,7 +148,7 @@ impl Segment {
     }
 
     /// Stores a chunk with its certificate, so that this server can serve the segment in turn.
-    /// A withheld body is accepted once `min_sender_count` peers have sent the range with one (E2).
+    /// A withheld body is accepted once `min_sender_count` peers have sent its stub (E2).
     fn store_chunk(
         &mut self,
         context: &Context,
@@ -161,12 +162,25 @@ impl Segment {
         let frontier = chunk
             .verify_after(&self.frontier)
             .map_err(|error| StepError::InvalidReply(sender, error))?;
-        let withheld_positions = admit_entries(policy, &mut chunk.entries);
-        self.stub_senders.insert(sender);
-        if !withheld_positions.is_empty() && self.stub_senders.len() < min_sender_count {
-            return Err(StepError::MissingBody(sender));
+        let first_position = self.get_missing_range().first;
+        if self.incomplete_entries.first().is_some_and(|it| it.position != first_position) {
+            (self.incomplete_entries, self.sent_entry_counts) = Default::default();
         }
-        self.stub_senders = ServerSet::EMPTY;
+        Entry::restore_bodies(&mut chunk.entries, &self.incomplete_entries);
+        let withheld_positions = admit_entries(policy, &mut chunk.entries);
+        if let Some(last_position) = withheld_positions.last() {
+            let entry_count = self.sent_entry_counts.entry(sender).or_default();
+            *entry_count = chunk.entries.len().max(*entry_count);
+            let last_index = (last_position.0 - first_position.0) as usize;
+            let sender_count =
+                self.sent_entry_counts.values().filter(|it| **it > last_index).count();
+            let known_count = chunk.entries.len().min(self.incomplete_entries.len());
+            self.incomplete_entries.splice(..known_count, chunk.entries.iter().cloned());
+            if sender_count < min_sender_count {
+                return Err(StepError::MissingBody(sender));
+            }
+        }
+        (self.incomplete_entries, self.sent_entry_counts) = Default::default();
         let state = Some(&chunk.state)
             .filter(|it| it.certificate.checkpoint.log_size <= seal.last_position);
         stores.log.write_old_entries(

@@ -170,7 +170,7 @@ impl Search<'_> {
                 compute_read_cost(bytes.len()) + entry_count as usize + self.limits.run_cost;
             let mut entries = log.segments.decode_entries(first, bytes)?;
             // A withheld body matches no prefix, which would otherwise disclose it.
-            log.withheld.orders.get_policy().withhold_bodies(&mut entries);
+            log.remove_withheld_bodies(&mut entries);
             self.add_entries(entries);
             if self.is_page_full() || finder.is_at_limit() {
                 return Ok(());
