@@ -9,6 +9,7 @@ Without the seed's faults, 15 s give 4 seals with a window of 100, and 39 with o
 
 **Mitigation.** `RecordSubmitter` repeats a record as soon as the log has passed its expiry position, and the simulator's `seal` records now use it. The 4 seals become 16, which confirms the cause.
 The rest needs a longer validity: a record is ordered only if that takes less than the time in which the log grows by one window.
+With the [early votes](seed-08-one-seal-for-each-commit.md) of protocol version 9, the same 15 s give 63 seals of 119 segments, and 245 of 291 in the control. Records still expire, so it stays open.
 
 **Test.** `seeds::sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window` compares those two runs, and is expected to fail.
 

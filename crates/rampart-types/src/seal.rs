@@ -5,7 +5,7 @@ use crate::{Digest, Position, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Names the stripe table and the snapshot of one generation of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// Counts from 0.
     pub segment_index: u64,

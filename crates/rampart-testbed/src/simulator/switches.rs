@@ -53,6 +53,11 @@ impl Simulation {
         );
     }
 
+    /// Makes the members activate one further configuration, with the protocol `version`.
+    pub fn change_protocol_version(&mut self, version: u32) {
+        self.start_scripted_change(vec![Action::SetProtocolVersion(version)]);
+    }
+
     pub(super) fn start_scripted_change(&mut self, actions: Vec<Action>) {
         self.scenario.switch_count =
             self.checker.get_control_state().get_configuration().number.0 + 1;

@@ -3,7 +3,7 @@
 use crate::support::*;
 use rampart_storage::Disk;
 use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, Violation, run_scenario};
-use rampart_types::{Committee, Position, ServerIndex};
+use rampart_types::{Committee, GENESIS_PROTOCOL_VERSION, Position, ServerIndex};
 use rayon::prelude::*;
 
 pub fn create_sealing_scenario(server_count: usize) -> Scenario {
@@ -157,23 +157,54 @@ fn a_dormant_federation_encodes_nothing_until_its_first_control_event() -> TestR
     Ok(())
 }
 
+/// Returns the numbers of sealed and of unsealed segments after 10 s with the protocol `version`.
+fn count_segments(segment_bytes: u64, version: u32) -> (u64, u64) {
+    let mut scenario = create_scenario(4).with_segments(segment_bytes, 8);
+    scenario.load.events_per_second = 150.0;
+    let mut simulation = Simulation::new(scenario).unwrap();
+    if version > GENESIS_PROTOCOL_VERSION {
+        simulation.change_protocol_version(version);
+    }
+    simulation.run_for(std::time::Duration::from_secs(10)).unwrap();
+    let sealed_count = simulation.get_sealed_count();
+    (sealed_count, simulation.list_segments().len() as u64 - sealed_count)
+}
+
+#[test]
+fn seals_keep_up_with_segments_that_fill_faster_than_a_commit() {
+    let (sealed_count, unsealed_count) = count_segments(4 << 10, 9);
+    assert!(
+        unsealed_count <= 2,
+        "{unsealed_count} segments are unsealed, and {sealed_count} sealed"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue seed-08")]
-fn seals_keep_up_with_segments_that_fill_faster_than_a_commit() {
-    let count_segments = |segment_bytes| {
-        let mut scenario = create_scenario(4).with_segments(segment_bytes, 8);
-        scenario.load.events_per_second = 150.0;
-        let mut simulation = Simulation::new(scenario).unwrap();
-        simulation.run_for(std::time::Duration::from_secs(10)).unwrap();
-        let sealed_count = simulation.get_sealed_count();
-        (sealed_count, simulation.list_segments().len() as u64 - sealed_count)
-    };
-    let (_, unsealed_count) = count_segments(32 << 10);
+fn seals_keep_up_in_protocol_version_8() {
+    let (_, unsealed_count) = count_segments(32 << 10, 8);
     assert!(unsealed_count <= 2, "control: {unsealed_count} segments are unsealed");
-    let (sealed_count, unsealed_count) = count_segments(4 << 10);
+    let (sealed_count, unsealed_count) = count_segments(4 << 10, 8);
     assert!(sealed_count >= 15, "regression of seed-08: {sealed_count} segments are sealed");
     assert!(
         unsealed_count <= 2,
         "known issue seed-08: {unsealed_count} segments are unsealed, and {sealed_count} sealed"
     );
+}
+
+#[test]
+fn seeds_with_votes_on_several_segments_keep_every_promise() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4));
+        let fault_duration = scenario.fault_duration;
+        let run = || {
+            let mut simulation = Simulation::new(scenario.with_small_segments())?;
+            simulation.change_protocol_version(9);
+            simulation.run_for(fault_duration)?;
+            simulation.converge()
+        };
+        if let Err(violation) = run() {
+            panic!("seed {seed}: {violation}");
+        }
+    });
 }

@@ -9,6 +9,10 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// A new generation counts only for a segment with one of this many longest outdated stripes.
 const MAX_RESEALED_COUNT: usize = 16;
+/// From this protocol version on, a record counts for any of the first [`MAX_OPEN_SEGMENT_COUNT`]
+/// unsealed segments, so that one commit can seal several.
+const MIN_EARLY_VOTE_VERSION: u32 = 9;
+const MAX_OPEN_SEGMENT_COUNT: u64 = 16;
 
 /// A stripe whose canonical form has changed since its segment's last seal.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -23,6 +27,11 @@ enum Ballot {
     FirstUnsealedSegment,
     /// The sealed segment with the outdated stripe that starts at this position.
     OutdatedStripe(Position),
+    /// The unsealed segment with this index, which is not the first.
+    LaterSegment(u64),
+    /// Replaces `LaterSegment` once a quorum has voted for this seal, and takes no vote. The seal
+    /// takes effect together with that of the previous segment.
+    DecidedSegment(Seal),
 }
 
 /// The seals' part of the control state. It holds no segment boundary: each record names its
@@ -39,6 +48,9 @@ pub struct SealState {
     /// The configuration whose members have cast `votes`.
     voting_number: ConfigurationNumber,
     votes: BTreeMap<Ballot, BTreeMap<ServerIndex, Digest>>,
+    /// The seals that the last quorum has put into effect, for [`ControlState::apply_entry_and_list_seals`].
+    #[borsh(skip)]
+    new_seals: Vec<Seal>,
 }
 
 impl SealState {
@@ -74,7 +86,15 @@ impl SealState {
         stripes.map(|(_, stripe)| stripe.last_order_position).max()
     }
 
-    fn find_ballot(&self, seal: &Seal) -> Option<Ballot> {
+    fn find_decided_seal(&self, segment_index: u64) -> Option<Seal> {
+        self.votes.keys().find_map(|ballot| match ballot {
+            Ballot::DecidedSegment(seal) if seal.segment_index == segment_index => Some(*seal),
+            _ => None,
+        })
+    }
+
+    /// Returns the ballot of `seal`, if the first `open_count` unsealed segments take votes.
+    fn find_ballot(&self, seal: &Seal, open_count: u64) -> Option<Ballot> {
         let positions = seal.first_position..=seal.last_position;
         if positions.is_empty()
             || seal.generation != self.find_generation(positions.clone()).unwrap_or_default()
@@ -84,6 +104,10 @@ impl SealState {
         let (sealed_count, sealed_size) = (self.get_sealed_segment_count(), self.get_sealed_size());
         if (seal.segment_index, seal.first_position) == (sealed_count, sealed_size + 1) {
             return Some(Ballot::FirstUnsealedSegment);
+        }
+        if (sealed_count + 1..sealed_count + open_count).contains(&seal.segment_index) {
+            let is_open = self.find_decided_seal(seal.segment_index).is_none();
+            return is_open.then_some(Ballot::LaterSegment(seal.segment_index));
         }
         if seal.segment_index >= sealed_count || seal.last_position > sealed_size {
             return None;
@@ -118,6 +142,29 @@ impl SealState {
             order_position;
     }
 
+    /// Takes the `seal` for which a quorum has voted on `ballot`, and the decided seals that follow it.
+    fn close_ballot(&mut self, seal: Seal, ballot: Ballot) {
+        if let Ballot::LaterSegment(_) = ballot {
+            self.votes.remove(&ballot);
+            self.votes.insert(Ballot::DecidedSegment(seal), BTreeMap::new());
+            return;
+        }
+        self.new_seals.clear();
+        self.record_seal(seal, ballot);
+        while let Some(seal) = self.find_decided_seal(self.get_sealed_segment_count()) {
+            self.votes.remove(&Ballot::DecidedSegment(seal));
+            // An order may have outdated it since its quorum.
+            if let Some(ballot @ Ballot::FirstUnsealedSegment) = self.find_ballot(&seal, 1) {
+                self.record_seal(seal, ballot);
+            }
+        }
+        if let Some(votes) =
+            self.votes.remove(&Ballot::LaterSegment(self.get_sealed_segment_count()))
+        {
+            self.votes.insert(Ballot::FirstUnsealedSegment, votes);
+        }
+    }
+
     fn record_seal(&mut self, seal: Seal, ballot: Ballot) {
         let positions = seal.first_position..=seal.last_position;
         self.outdated_stripes.retain(|first_position, _| !positions.contains(first_position));
@@ -125,11 +172,13 @@ impl SealState {
         self.votes.retain(|other, _| match other {
             Ballot::FirstUnsealedSegment => *other != ballot,
             Ballot::OutdatedStripe(first_position) => open_stripes.contains(first_position),
+            Ballot::LaterSegment(_) | Ballot::DecidedSegment(_) => true,
         });
         if seal.segment_index + 1 >= self.get_sealed_segment_count() {
             self.newest_seal = Some(seal);
         }
         (self.latest_seal, self.seal_count) = (Some(seal), self.seal_count + 1);
+        self.new_seals.push(seal);
     }
 }
 
@@ -139,11 +188,19 @@ impl ControlState {
         &self.seals
     }
 
-    /// Like [`Self::apply_entry`], and returns the seal whose quorum `entry` completes.
-    pub fn apply_entry_and_find_seal(self: &mut Arc<Self>, entry: &Entry) -> Option<Seal> {
+    /// Returns the number of unsealed segments for which a `seal` record counts.
+    pub fn count_open_segments(&self) -> u64 {
+        match self.get_configuration().protocol_version {
+            MIN_EARLY_VOTE_VERSION.. => MAX_OPEN_SEGMENT_COUNT,
+            _ => 1,
+        }
+    }
+
+    /// Like [`Self::apply_entry`], and returns the seals that `entry` puts into effect, in order.
+    pub fn apply_entry_and_list_seals(self: &mut Arc<Self>, entry: &Entry) -> Vec<Seal> {
         let seal_count = self.seals.seal_count;
         self.apply_entry(entry);
-        self.seals.latest_seal.filter(|_| self.seals.seal_count > seal_count)
+        if self.seals.seal_count > seal_count { self.seals.new_seals.clone() } else { Vec::new() }
     }
 
     /// Returns the voter and the ballot of a record that counts. A record of an earlier
@@ -155,7 +212,7 @@ impl ControlState {
         seal: &Seal,
     ) -> Option<(ServerIndex, Ballot)> {
         let (voter, _) = self.members.find_by_key(key)?;
-        let ballot = self.seals.find_ballot(seal)?;
+        let ballot = self.seals.find_ballot(seal, self.count_open_segments())?;
         (number == self.get_configuration().number).then_some((voter, ballot))
     }
 
@@ -173,7 +230,7 @@ impl ControlState {
         let (votes, digest) = (self.seals.votes.entry(ballot).or_default(), seal.compute_digest());
         votes.insert(voter, digest);
         if votes.values().filter(|vote| **vote == digest).count() >= quorum {
-            self.seals.record_seal(seal, ballot);
+            self.seals.close_ballot(seal, ballot);
         }
     }
 

@@ -44,7 +44,7 @@ impl SealScanner {
             if self.get_seal_count() >= max_seal_count {
                 break;
             }
-            seals.extend(self.state.apply_entry_and_find_seal(&entry));
+            seals.extend(self.state.apply_entry_and_list_seals(&entry));
             self.position = entry.position;
         }
         Ok(seals)

@@ -29,6 +29,8 @@ pub struct SealingStatus {
     /// The seal for which this member must submit a record, and the configuration whose fragments it
     /// has read back. See [`crate::ledger::control::ControlState::find_missing_seal_record`].
     pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+    /// The same for the next segments, in a protocol version that counts their records.
+    pub later_attested_seals: Vec<(ConfigurationNumber, Seal)>,
     /// The same for the segments that enacted orders have outdated (E5).
     pub attested_generations: Vec<(ConfigurationNumber, Seal)>,
     /// Why sealing waits, until it has got further.
@@ -38,7 +40,8 @@ pub struct SealingStatus {
 impl SealingStatus {
     /// Iterates over all seals for which this member must submit a record.
     pub fn iter_attested_seals(&self) -> impl Iterator<Item = (ConfigurationNumber, Seal)> {
-        self.attested_seal.iter().chain(&self.attested_generations).copied()
+        let seals = self.attested_seal.iter().chain(&self.later_attested_seals);
+        seals.chain(&self.attested_generations).copied()
     }
 }
 
@@ -172,9 +175,10 @@ impl Sealer {
     ) -> Result<bool, HaltReason> {
         let SealingResult { worker, result } = result;
         self.status.encoded_size = worker.get_encoded_size().unwrap_or(self.status.encoded_size);
-        let has_new_seal =
-            worker.attested_seal.is_some() && worker.attested_seal != self.status.attested_seal;
-        self.status.attested_seal = worker.attested_seal;
+        let is_new = |seal: &_| self.status.iter_attested_seals().all(|it| it != *seal);
+        let has_new_seal = worker.attested_seals.iter().any(is_new);
+        self.status.attested_seal = worker.attested_seals.first().copied();
+        self.status.later_attested_seals = worker.attested_seals.iter().skip(1).copied().collect();
         self.revision = worker.revision;
         let has_failed_check = worker.has_failed_check;
         self.worker = Some(worker);

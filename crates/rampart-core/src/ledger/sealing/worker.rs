@@ -107,13 +107,14 @@ pub(super) struct SealingWorker {
     pub is_skip_requested: bool,
     /// The next restoration uses no snapshot from this segment on.
     damaged_index: Option<u64>,
-    /// The last segment that was checked for a `seal` record, and the configuration of that check.
-    checked_segment: Option<(ConfigurationNumber, u64)>,
+    /// The segment that is being encoded again. The stored ones after it stay as they are, because
+    /// this member may have attested to them.
+    repeated_index: Option<u64>,
     /// Whether the stores have failed the check that is due. Reads then go first, because old reads
     /// and repairs need the later seals.
     pub has_failed_check: bool,
-    /// The seal of `checked_segment`, if this server is a member and stores what it attests to.
-    pub attested_seal: Option<(ConfigurationNumber, Seal)>,
+    /// The seals of the checked segments, ascending, each with the configuration of its check.
+    pub attested_seals: Vec<(ConfigurationNumber, Seal)>,
     /// The stubs of the last input that is not encoded yet.
     pub blocking_stubs: Vec<Entry>,
     /// The complete entries that peers have sent for such stubs. No file gets them (E6).
@@ -131,9 +132,9 @@ impl SealingWorker {
             scanner: None,
             is_skip_requested: false,
             damaged_index: None,
-            checked_segment: None,
+            repeated_index: None,
             has_failed_check: false,
-            attested_seal: None,
+            attested_seals: Vec::new(),
             blocking_stubs: Vec::new(),
             fetched_entries: BTreeMap::new(),
             revision: 0,
@@ -171,15 +172,22 @@ impl SealingWorker {
         progress.encoder.get_log_size() + 1 >= self.stores.log.get_first_position()
     }
 
+    /// Returns the first segment that takes votes and that is not checked under the active configuration.
+    fn find_unchecked_index(&self, goal: &Goal) -> Option<u64> {
+        let (state, sealed_count) = (&goal.control_state, goal.get_sealed_count());
+        (sealed_count..sealed_count + state.count_open_segments()).find(|index| {
+            let key = (state.get_configuration().number, *index);
+            self.attested_seals.iter().all(|(number, seal)| (*number, seal.segment_index) != key)
+        })
+    }
+
     /// The log starts only after a sealed segment, whose seal may follow the stored entries.
     fn is_check_due(&self, progress: &Progress, goal: &Goal) -> bool {
-        let (number, index) =
-            (goal.control_state.get_configuration().number, goal.get_sealed_count());
-        index < progress.encoder.snapshot.get_segment_index()
+        self.find_unchecked_index(goal)
+            .is_some_and(|it| it < progress.encoder.snapshot.get_segment_index())
             && !goal.get_fragment_indexes().is_empty()
             && goal.control_state.get_seals().get_sealed_size() + 1
                 >= self.stores.log.get_first_position()
-            && self.checked_segment != Some((number, index))
     }
 
     /// An incomplete stripe is read only for the seals in it.
@@ -240,7 +248,7 @@ impl SealingWorker {
         Ok(())
     }
 
-    /// Stores the last output, checks the first unsealed segment, and reads the next input.
+    /// Stores the last output, checks an unsealed segment, and reads the next input.
     pub fn transfer_data(&mut self, goal: &Goal) -> Result<(), SealingError> {
         let mut progress = match self.progress.take().filter(|it| self.is_continued(it)) {
             Some(progress) if !self.can_skip_segment(&progress)? => progress,
@@ -248,6 +256,14 @@ impl SealingWorker {
         };
         self.store_output(&mut progress, goal)?;
         self.record_seals(std::mem::take(&mut progress.encoder.snapshot.new_seals))?;
+        if self
+            .repeated_index
+            .take_if(|it| *it < progress.encoder.snapshot.get_segment_index())
+            .is_some()
+        {
+            // The next transfer continues from the newest snapshot.
+            return Ok(());
+        }
         if progress.is_outdated(goal) {
             // This discards the fragments of the erased body.
             (progress.encoder.is_draft, progress.has_started_segment, progress.shard) =
@@ -315,7 +331,7 @@ impl SealingWorker {
                 break;
             }
         }
-        (self.damaged_index, self.revision) = (None, self.revision + 1);
+        (self.repeated_index, self.revision) = (self.damaged_index.take(), self.revision + 1);
         if snapshot.is_none() && self.stores.log.get_first_position() > Position(1) {
             return Err(SealingError::NoSnapshot);
         }
@@ -373,19 +389,20 @@ impl SealingWorker {
         }
     }
 
-    /// Attests to the first unsealed segment once its stored data has been read back.
+    /// Attests to the next unsealed segment once its stored data has been read back.
     fn check_segment(&mut self, goal: &Goal) -> Result<(), SealingError> {
-        let (number, index) =
-            (goal.control_state.get_configuration().number, goal.get_sealed_count());
-        self.attested_seal = None;
+        let Some(index) = self.find_unchecked_index(goal) else { return Ok(()) };
+        let number = goal.control_state.get_configuration().number;
+        self.attested_seals
+            .retain(|it| it.0 == number && it.1.segment_index >= goal.get_sealed_count());
         let Some(seal) = self.verify_segment(index, goal)? else {
             // The segment is encoded again only once its shard can be started.
             self.stores.shards.extend_shard(index, Position(0), goal.get_fragment_indexes())?;
             self.damaged_index = Some(index);
             return Err(SealingError::Damaged(index));
         };
-        self.attested_seal = Some((number, seal));
-        self.checked_segment = Some((number, index));
+        self.attested_seals.push((number, seal));
+        self.attested_seals.sort_unstable();
         Ok(())
     }
 

@@ -70,7 +70,7 @@ impl SnapshotBuilder {
         if let Some(registration) = Registration::from_entry(entry) {
             self.append_row(SnapshotList::Registrations, &registration, NEVER);
         }
-        if let Some(seal) = self.state.control_state.apply_entry_and_find_seal(entry) {
+        for seal in self.state.control_state.apply_entry_and_list_seals(entry) {
             self.append_row(SnapshotList::Seals, &seal, NEVER);
             self.new_seals.push(seal);
         }

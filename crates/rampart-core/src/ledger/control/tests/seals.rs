@@ -105,3 +105,42 @@ fn only_the_16_longest_outdated_segments_take_votes() {
     assert_eq!(log.send_seals(&[0, 1, 2], 0, get_seal(30)), 41);
     assert_eq!(log.send_seals(&[0, 1, 2], 0, get_seal(23)), 42);
 }
+
+/// Returns a log whose configuration 1 has protocol version 9.
+fn create_version_9_log() -> TestLog {
+    let mut log = TestLog::new(4);
+    log.pass_proposal(0, [Action::SetProtocolVersion(9)]);
+    log.activate_change();
+    log
+}
+
+#[test]
+fn from_version_9_on_early_votes_count_and_seals_take_effect_in_order() {
+    let mut log = create_version_9_log();
+    assert_eq!(log.send_seals(&[0, 1, 2], 1, build_seal(2, 0)), 0);
+    assert_eq!(log.send_seals(&[1, 2, 3], 1, build_seal(1, 0)), 0);
+    assert_eq!(log.send_seals(&[0, 1], 1, build_seal(3, 0)), 0);
+    assert_eq!(
+        [1, 3, 15, 16].map(|it| log.lacks_seal_record(2, 1, build_seal(it, 0))),
+        [false, true, true, false]
+    );
+    assert!(!log.lacks_seal_record(0, 1, build_seal(1, 0)), "its quorum is complete");
+    log.state = borsh::from_slice(&encode(&log.state)).unwrap();
+    assert_eq!(log.send_seals(&[0, 1, 2], 1, build_seal(0, 0)), 3);
+    assert_eq!(log.get_certified_seal_digest(), build_seal(2, 0).compute_digest());
+    assert!(!log.lacks_seal_record(0, 1, build_seal(3, 0)));
+    assert_eq!(log.send_seals(&[3], 1, build_seal(3, 0)), 4);
+}
+
+#[test]
+fn an_order_or_a_switch_voids_an_early_quorum() {
+    let mut log = create_version_9_log();
+    (1..4).for_each(|index| _ = log.send_seals(&[0, 1, 2], 1, build_seal(index, 0)));
+    log.outdate_stripe(101, 900);
+    assert_eq!(log.send_seals(&[0, 1, 2], 1, build_seal(0, 0)), 1);
+    assert!(log.lacks_seal_record(0, 1, build_seal(1, 900)));
+    log.pass_proposal(0, [set_parameter("gc_depth", 50)]);
+    log.activate_change();
+    assert_eq!(log.send_seals(&[0, 1, 2], 2, build_seal(1, 900)), 2);
+    assert!(log.lacks_seal_record(0, 2, build_seal(2, 0)));
+}
