@@ -128,15 +128,17 @@ fn a_restart_does_not_end_a_restoration_although_each_shard_has_a_file() {
 fn a_fast_repair_stops_at_the_reserve() {
     const TOTAL_BYTES: u64 = 16 << 20;
     let (mut federation, _) = seal_history(4, 24);
-    federation.network.stop(3);
-    federation.remove_files(3, "shard-");
     let disk = federation.network.servers[3].disk.clone();
+    federation.remove_files(3, "shard-");
+    disk.refuse_new_files(Some("shard-"));
+    federation.set_disk_limit(3, DiskLimit::Unlimited);
+    federation.network.run_for(Duration::from_secs(3));
     let other_bytes = TOTAL_BYTES - TOTAL_BYTES / 16 - disk.get_used_bytes() - 100_000;
     disk.create_file("other-data").unwrap().set_length(other_bytes).unwrap();
     disk.set_capacity(Some(TOTAL_BYTES));
-    federation.set_disk_limit(3, DiskLimit::Unlimited);
+    disk.refuse_new_files(None);
     federation.network.run_for(Duration::from_secs(10));
-    assert!(federation.count_shards(3) > 0);
+    assert!((1..5).contains(&federation.count_shards(3)), "{}", federation.count_shards(3));
     // The last stripe has 11 KB of fragments.
     let free_bytes = TOTAL_BYTES - disk.get_used_bytes();
     assert!(free_bytes > TOTAL_BYTES / 16 - 20_000, "{free_bytes}");
