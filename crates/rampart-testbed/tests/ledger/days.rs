@@ -22,15 +22,17 @@ fn assert_day_lengths(federation: &mut TestFederation, expected: Duration) {
 #[test]
 fn normal_day_costs_one_message_for_each_pair() {
     let mut federation = TestFederation::start(7, 7);
-    let message_count = Rc::new(Cell::new(0));
-    let counter = message_count.clone();
-    federation.network.link_model = Box::new(move |_, _, _| {
-        counter.set(counter.get() + 1);
+    let [message_count, report_count] = [(); 2].map(|()| Rc::new(Cell::new(0)));
+    let counters = [message_count.clone(), report_count.clone()];
+    federation.network.link_model = Box::new(move |_, _, message| {
+        let is_report = matches!(message, LedgerMessage::ShardReport(_));
+        counters[usize::from(is_report)].update(|count| count + 1);
         LINK_DELAY
     });
     assert_day_lengths(&mut federation, DAY_DURATION);
     federation.network.run_for(TOLERANCE);
-    assert_eq!(message_count.get(), 3 * 7 * 6);
+    // Each link also gets one report on the shards at its start, and then one a minute.
+    assert_eq!((message_count.get(), report_count.get()), (3 * 7 * 6, 7 * 6));
     let process = federation.network.get_process(0);
     assert_eq!((process.status.verified_day, &process.day_certificate), (Day(3), &None));
 }
