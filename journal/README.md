@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Review of consensus](consensus-review.md)
 - [Review of the redesign](redesign-review.md)
 - [Review of the short-wave commit rule](short-wave-review.md)
+- [Resumes beside changes of members and keys](resumes-and-changes.md)
 - [Seals and snapshots derive from the entries, apart from execution](sealing.md)
 - [Pruning rests on one way to fetch a sealed stripe](pruning.md)
 - [Second review of the redesign](second-review.md)

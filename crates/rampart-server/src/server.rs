@@ -154,7 +154,7 @@ async fn serve_until_signal(
     let result = tokio::select! {
             result = crate::api::serve(api_listeners, handle.clone(),  home.clone(), api_descriptor_count, stream_runtime) => {
                 result.context("the API has failed").map(|()| None) }
-    epoch = membership::wait_for_later_epoch(&handle) => Ok(Some(epoch)),
+    epoch = membership::wait_for_later_epoch(&handle, home) => Ok(Some(epoch)),
             _ = join5(
                 join3(renewer.clone().renew_regularly(), membership::maintain_home(handle.clone(), home.clone(), drivers.clone()), membership::store_addresses(&handle, home)),
                 crate::data_owner::write_owner_once_current(handle.clone(), home.get_data_directory()),

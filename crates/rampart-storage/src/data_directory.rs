@@ -19,6 +19,8 @@ pub const FORMAT_VERSION: u8 = 5;
 const FORMAT_FILE_NAME: &str = "format";
 /// An empty file that distinguishes a new server from one that has lost its data.
 pub const NEW_SERVER_FILE_NAME: &str = "new-server";
+/// Holds the last epoch that a non-member has entered by itself while it ran on this directory.
+pub const JOINED_EPOCH_FILE_NAME: &str = "joined-epoch";
 
 /// The reason that a data directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -98,8 +100,11 @@ pub fn open_storage(
     let (mut wal, mut wal_contents) =
         Wal::open(wal_disk, secret.compute_wal_salt(member_id), is_new)?;
     if wal_contents.get_epoch().unwrap_or_default() < federation.epoch {
-        // The directory is empty or an old copy, so the server may have signed in its epoch.
-        wal_contents = wal.start_epoch(federation.epoch, true)?;
+        // Any other directory is empty or an old copy, so the server may have signed in its epoch.
+        let has_joined =
+            read_file(&*disk, JOINED_EPOCH_FILE_NAME)? == federation.epoch.to_string().as_bytes();
+        let (_, is_recovering) = wal_contents.get_signing_state();
+        wal_contents = wal.start_epoch(federation.epoch, is_recovering || !has_joined)?;
     }
     let options =
         LogOptions { disk: disk.clone(), federation, accounts, secret, config, is_writable: true };

@@ -222,6 +222,27 @@ impl ConfigurationSwitch {
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::StopDag));
     }
 
+    /// Clears the mark of a lost disk in the write-ahead log of a joiner that has signed nothing, so
+    /// that the proof outlasts a restart before its first DAG.
+    fn store_unsigned_state(&mut self) {
+        let (Phase::Stopped(wal), Some(number)) = (&mut self.phase, self.unsigned_number) else {
+            return;
+        };
+        let (_, is_recovering) = wal.get_signing_state();
+        if !is_recovering
+            || wal.get_configuration_number() > number
+            || self.is_writing
+            || self.has_records_written_ahead
+        {
+            return;
+        }
+        // The number keeps a server whose log gets damaged out of the DAGs of an earlier membership.
+        let write = WalWrite::start_dag(self.federation.epoch.add_configuration(number), false);
+        *wal = WalContents { records: write.records.clone(), is_incomplete: false };
+        (self.is_writing, self.needs_idle_status) = (true, true);
+        self.outputs.push(ConsensusOutput::Write(PendingWrite::new(write, Vec::new())));
+    }
+
     /// Takes the next step from a stopped machine to that of the head's configuration.
     fn advance_switch(&mut self, now: Timestamp) {
         let member_number =
@@ -355,6 +376,7 @@ impl Machine for ConfigurationSwitch {
 
     fn poll_outputs(&mut self, now: Timestamp) -> Vec<ConsensusOutput> {
         self.advance_switch(now);
+        self.store_unsigned_state();
         if let Phase::Running(dag) = &mut self.phase {
             let outputs = dag.machine.poll_outputs(now);
             self.forward_outputs(outputs);

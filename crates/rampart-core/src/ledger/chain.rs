@@ -2,6 +2,10 @@
 //!
 //! The chain runs ahead of the log, because a certificate of later members verifies only under it.
 
+mod rollback;
+
+pub use rollback::remove_transitions;
+
 use super::control::{ActivatedChange, ControlState};
 use super::effects::Effects;
 use super::log::{Log, ignore_read_error};
@@ -10,8 +14,8 @@ use super::{DayRecordKey, LedgerStore, ServedLog, StoreError};
 use crate::protocol::{DataRequest, LedgerMessage, LogChunk};
 use crate::{Context, Timestamp};
 use rampart_types::{
-    CertifiedState, ChainError, ChainVerifier, Checkpoint, CommitIndex, Configuration,
-    ConfigurationChain, ConfigurationNumber, ServerIndex, Transition, encode,
+    CertifiedState, ChainError, ChainVerifier, Checkpoint, CommitCertificate, CommitIndex,
+    Configuration, ConfigurationChain, ConfigurationNumber, ServerIndex, Transition, encode,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -53,7 +57,7 @@ fn create_chain(context: &Context) -> ConfigurationChain {
 }
 
 /// Returns the valid prefix of the chain in `log`.
-pub(super) fn read_chain(context: &Context, log: &(impl ServedLog + ?Sized)) -> ConfigurationChain {
+pub(crate) fn read_chain(context: &Context, log: &(impl ServedLog + ?Sized)) -> ConfigurationChain {
     let mut chain = create_chain(context);
     while let Some(Some(transition)) =
         ignore_read_error(read_transition(log, chain.get_latest_configuration().number + 1))
@@ -74,6 +78,9 @@ pub(super) struct ChainFetcher {
     requested_at: BTreeMap<ServerIndex, Timestamp>,
     /// The head when it last advanced, and when the next unreached transition is sent to all peers.
     stall: (CommitIndex, Timestamp),
+    /// Whether a download has stalled before the last handover, which the log has not reached since.
+    lacks_current_source: bool,
+    rollback_search: rollback::RollbackSearch,
 }
 
 impl ChainFetcher {
@@ -94,6 +101,8 @@ impl ChainFetcher {
             next_check_at,
             requested_at,
             stall,
+            lacks_current_source: false,
+            rollback_search: Default::default(),
         };
         for transition in known_transitions {
             if let Err(error) = fetcher.add_transition(store, transition.clone())? {
@@ -157,9 +166,14 @@ impl ChainFetcher {
         if is_voided || !sources.get_reachable().contains(sender) {
             return Ok(());
         }
+        self.compare_transition(store, (sender, &transition), effects)?;
+        let may_follow_other_transition = self.may_have_void_transition(&*store);
         match self.add_transition(store, transition)? {
             Ok(true) => self.request_transition(sender, effects),
             Ok(false) => {}
+            // These checks precede that of the signature.
+            Err(ChainError::Position(_) | ChainError::ResumeDigest(_))
+                if may_follow_other_transition => {}
             Err(error) => sources.exclude_peer(sender, &error, effects),
         }
         Ok(())
@@ -206,6 +220,18 @@ impl ChainFetcher {
         effects.send(peer, LedgerMessage::Request(DataRequest::Transition(self.get_number() + 1)));
     }
 
+    /// Returns whether a resume may be needed, because no peer has the log up to the last handover.
+    pub fn lacks_current_source(&self) -> bool {
+        self.lacks_current_source
+    }
+
+    /// Returns whether the keys that are not retired vouch for `certificate`, if it is valid. While no
+    /// peer has a certificate of the newest members, `f + 1` of them among the signers suffice.
+    pub fn is_certificate_current(&self, certificate: &CommitCertificate) -> bool {
+        self.chain.is_current_checkpoint(&certificate.checkpoint)
+            || (self.lacks_current_source && self.chain.is_witnessed(certificate))
+    }
+
     /// Returns whether the keys that are not retired vouch for `chunk`, if its certificate is valid.
     /// Stolen keys of earlier members could otherwise give a returning server another history.
     pub fn is_chunk_current(
@@ -216,13 +242,15 @@ impl ChainFetcher {
     ) -> bool {
         let checkpoint = chunk.state.certificate.checkpoint;
         let proven = chunk.epoch_proof.as_ref().map(|proof| proof.certificate.checkpoint);
-        [checkpoint].iter().chain(&proven).all(|it| self.check_committee(sender, it, effects))
-            && (self.chain.is_current_checkpoint(&checkpoint)
-                || chunk.epoch_proof.as_ref().is_some_and(|proof| {
-                    proof.prefix == checkpoint.into()
-                        && self.chain.is_current_checkpoint(&proof.certificate.checkpoint)
-                        && proof.is_valid(&*self.build_context(true).verifier)
-                }))
+        if ![checkpoint].iter().chain(&proven).all(|it| self.check_committee(sender, it, effects)) {
+            return false;
+        }
+        self.is_certificate_current(&chunk.state.certificate)
+            || chunk.epoch_proof.as_ref().is_some_and(|proof| {
+                proof.prefix == checkpoint.into()
+                    && self.is_certificate_current(&proof.certificate)
+                    && proof.is_valid(&*self.build_context(true).verifier)
+            })
     }
 
     /// Follows the transitions of `log`, checks the stored ones in order, and requests a missing one.
@@ -269,24 +297,14 @@ impl ChainFetcher {
                 _ => Ok(()),
             };
         }
-        tracing::warn!(configuration_number = %(number + 1), "a resume has voided a transition");
-        for voided in chain.list_transitions_after(number).iter().rev() {
-            if ignore_read_error(read_transition(&*log.store, voided.change.number))
-                .flatten()
-                .as_ref()
-                == Some(voided)
-            {
-                log.store.write_day_record(DayRecordKey::Transition(voided.change.number), &[])?;
-            }
-        }
-        self.chain = Arc::new(read_chain(&self.context, &*log.store));
-        Ok(())
+        self.remove_void_transitions(&mut *log.store, number)
     }
 
     /// A faulty member may have shown the transition to this server alone. Its signers can store the
     /// final commit once they see it, and until then nobody can supply entries for it.
     fn send_unreached_transition(&mut self, log: &Log, sources: &Sources, effects: &mut Effects) {
         let (index, interval) = (log.get_head().commit_index, self.request_timeout * 4);
+        self.lacks_current_source &= self.is_ahead_of(log);
         let Some(transition) = self
             .chain
             .find_last_handover()
@@ -297,6 +315,7 @@ impl ChainFetcher {
         };
         if effects.check_deadline(self.stall.1) {
             self.stall.1 = effects.now + interval;
+            self.lacks_current_source |= !sources.get_reachable().is_empty();
             effects.multicast(
                 sources.get_reachable(),
                 LedgerMessage::Transition(Box::new(transition.clone())),
@@ -324,7 +343,7 @@ fn compare_with_log(
 }
 
 /// Returns whether a later epoch has started before the final position of `transition`.
-fn is_voided(transition: &Transition, store: &dyn LedgerStore) -> bool {
+pub(crate) fn is_voided(transition: &Transition, store: &dyn LedgerStore) -> bool {
     let checkpoint = transition.certificate.checkpoint;
     LedgerStore::get_head(store).map(|it| it.certificate.checkpoint).is_some_and(|head| {
         head.log_size < checkpoint.log_size

@@ -50,6 +50,13 @@ pub fn assess_evidence<E>(
     })
 }
 
+/// Returns whether only empty commits separate `head` from the pending checkpoint `presented`. A mirror
+/// downloads none, so it has reached such a checkpoint.
+pub fn follows_empty_commits(presented: Checkpoint, head: Option<Checkpoint>) -> bool {
+    let select_log = |it: Checkpoint| (it.commit_index.get_epoch(), it.log_size, it.log_root);
+    head.map_or(presented.log_size == Position(0), |it| select_log(it) == select_log(presented))
+}
+
 /// Returns the last presented certificate that the log of `store` did not reach at once.
 pub fn read_stored_evidence(
     store: &dyn LedgerStore,
@@ -60,6 +67,7 @@ pub fn read_stored_evidence(
 
 pub(super) struct EvidenceTracker {
     context: Context,
+    is_mirror: bool,
     /// The highest presented certificate that the log has not reached.
     pending: Option<CommitCertificate>,
     /// When `pending` is stored, unless the log has reached this index by then.
@@ -72,7 +80,12 @@ pub(super) struct EvidenceTracker {
 
 impl EvidenceTracker {
     /// Continues with the stored certificate, whose report precedes every checkpoint of this process.
-    pub fn open(context: Context, log: &Log, effects: &mut Effects) -> Result<Self, StoreError> {
+    pub fn open(
+        context: Context,
+        is_mirror: bool,
+        log: &Log,
+        effects: &mut Effects,
+    ) -> Result<Self, StoreError> {
         let pending = read_stored_evidence(&*log.store)?
             .filter(|it| it.checkpoint.commit_index.get_epoch() >= log.get_epoch());
         let recorded = pending.as_ref().map(|certificate| certificate.checkpoint);
@@ -81,6 +94,7 @@ impl EvidenceTracker {
         }
         Ok(Self {
             context,
+            is_mirror,
             pending,
             store_due: None,
             recorded,
@@ -153,7 +167,10 @@ impl EvidenceTracker {
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
         let Some(certificate) = &self.pending else { return Ok(()) };
-        if !check_pending(log, certificate)? {
+        let read_head = || log.store.get_head().map(|head| head.certificate.checkpoint);
+        if !check_pending(log, certificate)?
+            || (self.is_mirror && follows_empty_commits(certificate.checkpoint, read_head()))
+        {
             (self.pending, self.store_due, self.recorded) = (None, None, None);
             return Ok(());
         }

@@ -104,7 +104,12 @@ impl Ledger {
         let peers = config.upstream_count.and_then(Committee::new).unwrap_or(federation.committee);
         let mut effects = Effects { now, deadline: now, ..Effects::default() };
         let mut ledger = Self {
-            evidence: EvidenceTracker::open(context.clone(), &log, &mut effects)?,
+            evidence: EvidenceTracker::open(
+                context.clone(),
+                config.upstream_count.is_some(),
+                &log,
+                &mut effects,
+            )?,
             joining: Joining::new(&context, &config, &log),
             history: History::new(&context, &config, &log, (member_id, source_seed)),
             resealer: Resealer::new(&context, member_id, log.store.get_history_stores()),
@@ -179,7 +184,7 @@ impl Ledger {
             }
             LedgerInput::Request(LedgerRequest::StopDag) => self.membership.dag_number = None,
             LedgerInput::Request(LedgerRequest::Observe(peer, certificate)) => {
-                _ = self.observe_certificate(peer, &certificate)
+                _ = self.observe_certificate(peer, &certificate)?
             }
             LedgerInput::Transition(transition) => {
                 self.chain.handle_unlinked_transition(&mut self.log, *transition)?;
@@ -244,14 +249,14 @@ impl Ledger {
         message: LedgerMessage,
     ) -> Result<(), HaltReason> {
         let is_current = match &message {
-            LedgerMessage::LogRoot(certificate) => self.observe_certificate(sender, certificate),
+            LedgerMessage::LogRoot(certificate) => self.observe_certificate(sender, certificate)?,
             LedgerMessage::Head(state) => {
-                let is_current = self.observe_certificate(sender, &state.certificate);
+                let is_current = self.observe_certificate(sender, &state.certificate)?;
                 self.complete_head_request(sender);
                 is_current
             }
             LedgerMessage::SealingState(state) => {
-                self.observe_certificate(sender, &state.certificate)
+                self.observe_certificate(sender, &state.certificate)?
             }
             _ => true,
         };

@@ -29,8 +29,10 @@ mod sync;
 
 pub use application::*;
 
+pub use chain::remove_transitions;
+pub(crate) use chain::{is_voided, read_chain};
 pub use epoch_start::EpochStart;
-pub use evidence::{assess_evidence, read_stored_evidence};
+pub use evidence::{assess_evidence, follows_empty_commits, read_stored_evidence};
 pub use executor::*;
 pub use halt::HaltReason;
 pub use history::{DiskUsage, RETAINED_SEGMENT_COUNT, SealedStripe, ShardStatus, compute_reserve};

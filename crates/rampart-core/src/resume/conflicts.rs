@@ -141,6 +141,16 @@ impl PlanConflicts {
         Ok(())
     }
 
+    /// Adds the `checkpoint` of a transition that the planned log lacks. No export excuses it, because
+    /// retired keys could have signed the plan and the exports.
+    pub fn add_void_transition(&mut self, checkpoint: Checkpoint) {
+        self.add_conflict(format!(
+            "this server knows a certified change of the configuration at position {} that this \
+             plan would void; plan with the export of a server that has it",
+            checkpoint.log_size
+        ));
+    }
+
     /// Adds what this server has signed and cannot show to be in the planned log.
     pub fn check_own_signatures(
         &mut self,

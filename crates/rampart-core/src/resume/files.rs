@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
     Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Federation, FederationId, Position,
-    ServerIndex, SignatureShare, Statement, encode,
+    ServerIndex, SignatureShare, Statement, Transition, encode,
 };
 use std::{io, ops::RangeInclusive};
 
@@ -58,6 +58,11 @@ impl ResumeFile for PlanSignature {
 /// The contents of `finished-INDEX.bin`.
 impl ResumeFile for Checkpoint {
     const VERSIONS: RangeInclusive<u32> = 4..=4;
+}
+
+/// The contents of `chain.bin`.
+impl ResumeFile for Vec<Transition> {
+    const VERSIONS: RangeInclusive<u32> = 5..=5;
 }
 
 /// What one server knows beyond the log that all have stored.
@@ -202,17 +207,20 @@ impl Files<'_> {
         Ok(value)
     }
 
-    /// Iterates over the servers' files. An unreadable one gets a warning and counts as absent, so
-    /// that no server can block a step.
+    /// Reads the file `name`. An unreadable one gets a warning and counts as absent, so that no server
+    /// can block a step.
+    pub fn read_untrusted_file<T: ResumeFile>(self, name: &str) -> Option<T> {
+        let result = self.read_optional_file(name);
+        result.inspect_err(|error| self.host.report_warning(&format!("{error:#}"))).ok()?
+    }
+
+    /// Iterates over the servers' readable files.
     pub fn read_server_files<T: ResumeFile>(
         self,
         format_name: fn(ServerIndex) -> String,
     ) -> impl Iterator<Item = (ServerIndex, T)> {
         self.federation.committee.iter().filter_map(move |server| {
-            let result = self.read_optional_file(&format_name(server));
-            let result =
-                result.inspect_err(|error| self.host.report_warning(&format!("{error:#}")));
-            Some((server, result.ok()??))
+            Some((server, self.read_untrusted_file(&format_name(server))?))
         })
     }
 }

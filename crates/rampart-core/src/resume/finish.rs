@@ -1,6 +1,7 @@
 //! The last step of a resume, which installs the epoch.
 
 use super::certificates::collect_certificates;
+use super::chain::{CHAIN_FILE_NAME, PlanChain, compare_root};
 use super::conflicts::PlanConflicts;
 use super::exports::Exports;
 use super::files::{Files, Plan};
@@ -10,18 +11,28 @@ use super::signatures::PlanQuorum;
 use super::steps::{list_own_signatures, replay_plan};
 use super::{PLAN_FILE_NAME, ResumeMachine, ResumeStore, ResumeWrite, StepOutcome};
 use crate::{Context, protocol::Commit};
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use rampart_types::{Checkpoint, Epoch, Position, ServerIndex};
 
 impl ResumeMachine<'_> {
     /// Stores the epoch's first block if this server can compute it. Otherwise the server downloads it.
     pub(super) fn install_epoch(&self) -> Result<StepOutcome> {
-        let (mut participant, mut store) = Participant::open(self.host)?;
-        let context = participant.context.clone();
-        let files = self.select_files(&context);
+        let (mut participant, mut store) = Participant::open_any_role(self.host)?;
+        let files = self.select_files(&participant.context);
         let plan: Plan = files.read_file(PLAN_FILE_NAME)?;
         let (checkpoint, epoch) = (plan.checkpoint, plan.checkpoint.commit_index.get_epoch());
-        let quorum = PlanQuorum::read(files, &context, &plan)?;
+        let chain =
+            participant.chain.complete_from_files(files, checkpoint).with_context(|| {
+                format!(
+                    "this server does not know the members that sign the plan; collect {}, or copy \
+                 another member's configurations.json into the home",
+                    self.host.describe_file(CHAIN_FILE_NAME)
+                )
+            })?;
+        participant.select_signers(&chain);
+        let context = participant.context.clone();
+        let files = self.select_files(&context);
+        let quorum = PlanQuorum::read(files, &participant, &plan)?;
         let own_epoch = participant.epochs.epoch.max(participant.get_log_epoch());
         ensure!(
             epoch >= own_epoch,
@@ -29,7 +40,10 @@ impl ResumeMachine<'_> {
              the files of that epoch, or if no resume has started it, move data/ and epoch.json away"
         );
         ensure!(
-            !has_voided_entries(&participant, &*store, checkpoint),
+            !has_voided_entries(&participant, &*store, checkpoint)
+                && chain.void_checkpoint.is_none_or(|it| {
+                    plan.lineage.final_index.is_some() || compare_root(&*store, it) != Some(true)
+                }),
             "the resume has voided entries of this server, whose log ends at position {}; move data/ \
              away and repeat this command",
             participant.get_log_size()
@@ -40,10 +54,12 @@ impl ResumeMachine<'_> {
         let mut advice = "start the server, and add epoch.json to its backup".to_owned();
         let mut start = None;
         if participant.get_log_epoch() < epoch {
-            let conflicts = self.find_quorum_conflicts(participant, store, &plan, &quorum)?;
+            let conflicts =
+                self.find_quorum_conflicts(participant, store, (&plan, &chain), &quorum)?;
             let is_forced = !conflicts.is_empty();
             self.accept_conflicts(conflicts)?;
-            (participant, store) = Participant::open(self.host)?;
+            (participant, store) = Participant::open_any_role(self.host)?;
+            participant.select_signers(&chain);
             if is_forced {
                 participant.writer.write_record(ResumeWrite::ForcedEpoch(epoch))?;
             }
@@ -68,25 +84,29 @@ impl ResumeMachine<'_> {
                     );
                 }
             }
-            let own = participant.replay_commits(|replay| {
-                apply_excerpts(replay, &plan.excerpts);
-                Ok(())
-            })?;
-            start = (self.execute_commits(&participant, store, own.replay.commits, epoch))
-                .inspect_err(|error| {
-                    self.host.report_warning(&format!(
-                        "{}; the server repairs it after its start",
-                        error.root_cause()
-                    ))
-                })
-                .ok();
+            participant.store_transitions(&mut *store, &chain.kept_transitions)?;
+            if participant.can_replay() {
+                let own = participant.replay_commits(|replay| {
+                    apply_excerpts(replay, &plan.excerpts);
+                    Ok(())
+                })?;
+                start = (self.execute_commits(&participant, store, own.replay.commits, epoch))
+                    .inspect_err(|error| {
+                        self.host.report_warning(&format!(
+                            "{}; the server repairs it after its start",
+                            error.root_cause()
+                        ))
+                    })
+                    .ok();
+            }
         }
         participant.enter_epoch(&plan)?;
         if let Some(mut start) = start
+            && let Some(signature) = &quorum.signature
             && start.shorten_to(checkpoint)
             && start.find_retiring_index().is_none()
         {
-            start.store_block(quorum.signature.clone())?;
+            start.store_block(signature.clone())?;
         }
         if let Some(later_plan) = participant.epochs.signed_plan {
             advice += &format!(
@@ -96,7 +116,8 @@ impl ResumeMachine<'_> {
             );
         }
         let mut report = self.build_outcome(checkpoint, None, &advice);
-        if quorum.has_few_intact_signers(&context)
+        if context.is_member()
+            && quorum.has_few_intact_signers(&context)
             && quorum.signers != context.federation.members
             && !has_finished_server(files, checkpoint)
         {
@@ -125,6 +146,10 @@ impl ResumeMachine<'_> {
         plan: &Plan,
         quorum: &PlanQuorum,
     ) -> Result<StepOutcome> {
+        const MISMATCH: &str =
+            "this server cannot compute the plan's log; start it, and it downloads that log";
+        let signature = quorum.signature.clone().filter(|_| participant.can_replay());
+        let signature = signature.context(MISMATCH)?;
         let own = participant.replay_commits(|replay| {
             apply_excerpts(replay, &plan.excerpts);
             Ok(())
@@ -134,9 +159,9 @@ impl ResumeMachine<'_> {
         ensure!(
             (start.get_checkpoint(), start.find_retiring_index())
                 == (plan.checkpoint, plan.lineage.final_index),
-            "this server cannot compute the plan's log; start it, and it downloads that log"
+            MISMATCH
         );
-        start.store_block(quorum.signature.clone())?;
+        start.store_block(signature)?;
         let advice = "start the server; unless commits continue, the next members run their own \
                       resume once they have downloaded the log";
         Ok(self.build_outcome(plan.get_signed_checkpoint(), None, advice))
@@ -147,7 +172,7 @@ impl ResumeMachine<'_> {
         &self,
         participant: Participant,
         store: Box<dyn ResumeStore>,
-        plan: &Plan,
+        (plan, chain): (&Plan, &PlanChain),
         quorum: &PlanQuorum,
     ) -> Result<PlanConflicts> {
         let Context { federation, own_index, .. } = &participant.context;
@@ -165,16 +190,32 @@ impl ResumeMachine<'_> {
         };
         let mut conflicts = PlanConflicts::new(plan.checkpoint);
         conflicts.check_certificates(&certificates, participant.get_log_epoch(), &is_prefix)?;
+        if let Some(checkpoint) = chain.void_checkpoint {
+            conflicts.add_void_transition(checkpoint);
+        }
         // A quorum of intact signers includes an honest signer of every certificate.
         if quorum.intact_signers.len() < federation.committee.get_quorum() {
-            let (own, exporters) = replay_plan(&participant, plan, &exports, files)?;
-            conflicts.check_own_signatures(&list_own_signatures(&participant, &own), &is_prefix)?;
+            let replay = participant
+                .can_replay()
+                .then(|| replay_plan(&participant, plan, &exports, files))
+                .transpose()?;
+            // The planned log has all that this server has signed with earlier members.
+            let detached_round = match &replay {
+                Some((own, _)) => own.detached_round,
+                None => participant.find_round_of_signers(chain),
+            };
+            conflicts.check_own_signatures(
+                &list_own_signatures(&participant, detached_round),
+                &is_prefix,
+            )?;
             let (mut present, mut intact) = (quorum.signers, quorum.intact_signers);
             // Only a signature ends signing. Other servers may have certified more after their
             // exports, together with signers that have lost their disks since.
-            present.insert(*own_index);
-            if !participant.has_lost_disk(&own) {
-                intact.insert(*own_index);
+            if participant.context.is_member() {
+                present.insert(*own_index);
+                if !participant.has_lost_disk(detached_round) {
+                    intact.insert(*own_index);
+                }
             }
             if present != federation.members || !self.options.has_checked_disks {
                 conflicts.check_lost_disks(federation, present, intact);
@@ -190,6 +231,7 @@ impl ResumeMachine<'_> {
                     quorum.intact_signers
                 ));
             }
+            let Some((own, exporters)) = replay else { return Ok(conflicts) };
             // A server that cannot read its log must still be able to join and repair it.
             let max_size = participant.get_log_size() + count_max_entries(&own.replay.commits);
             let start = self.execute_commits(&participant, store, own.replay.commits, Epoch(0));

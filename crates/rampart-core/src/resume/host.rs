@@ -7,7 +7,7 @@ use crate::protocol::{WalContents, WalWrite};
 use anyhow::Result;
 use rampart_types::{
     CertifiedState, Checkpoint, Day, Digest, Epoch, Federation, Parameters, ServerIndex,
-    SignatureShare, Statement,
+    SignatureShare, Statement, Transition,
 };
 use std::sync::Arc;
 
@@ -60,12 +60,14 @@ pub struct StoppedServer {
     pub hash_seed: u64,
 }
 
-/// What earlier steps have stored. The first two fields are outside `data/`, and outlast its loss.
+/// What earlier steps have stored. The first three fields are outside `data/`, and outlast its loss.
 #[derive(Clone, Debug, Default)]
 pub struct ResumeRecords {
     pub epochs: EpochState,
     /// The encoding of the last plan that the server has signed.
     pub signed_plan: Option<Vec<u8>>,
+    /// The unverified chain of `configurations.json`.
+    pub transitions: Vec<Transition>,
     /// The last epoch whose plan this `data/` has signed.
     pub signed_epoch: Option<Epoch>,
     /// The last epoch that this `data/` has entered or followed only through `discard_after`.
@@ -87,6 +89,7 @@ pub struct ResumeRecords {
 pub enum ResumeWrite {
     Epochs(EpochState),
     SignedPlan(Vec<u8>),
+    Transitions(Vec<Transition>),
     SignedEpoch(Epoch),
     ForcedEpoch(Epoch),
     EnteredEpoch(Epoch),

@@ -5,6 +5,7 @@
 //! commits, the final commit and the start of an empty DAG with the live switch (M7, M8).
 
 mod certificates;
+mod chain;
 mod conflicts;
 mod epoch_state;
 mod exports;
@@ -44,6 +45,8 @@ pub enum ResumeStep {
 pub struct ResumeOptions {
     /// The size of a planned log that the operator accepts although it may void receipts.
     pub discard_after: Option<Position>,
+    /// The end of the longest log. `Follow` removes the transitions beyond it from the chain.
+    pub discard_changes_after: Option<Position>,
     /// The lowest epoch to plan, or one to sign although it skips more than 16 epochs.
     pub confirmed_epoch: Option<Epoch>,
     /// Whether the caller has all homes, and has itself found more than `f` of their disks intact.
@@ -86,6 +89,6 @@ impl<'a> ResumeMachine<'a> {
     /// Returns whether the disk holds all that the server has signed in its epoch.
     pub fn has_intact_disk(&self) -> Result<bool> {
         let (participant, _store) = participant::Participant::open(self.host)?;
-        Ok(!participant.has_incomplete_disk(&participant.replay_commits(|_| Ok(()))?))
+        Ok(!participant.has_incomplete_disk(participant.replay_commits(|_| Ok(()))?.detached_round))
     }
 }

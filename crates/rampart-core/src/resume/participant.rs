@@ -1,5 +1,6 @@
 //! The stopped server of one operator in a resume.
 
+use super::chain::{KnownChain, PlanChain};
 use super::files::{Plan, PlanLineage, PlanSource, decode_file, encode_file};
 use super::{
     EpochState, PlanSummary, ResumeHost, ResumeRecords, ResumeStore, ResumeWrite, ResumeWriter,
@@ -8,16 +9,23 @@ use super::{
 use crate::Context;
 use crate::consensus::{CommitReplay, DagExcerpt};
 use crate::ledger::control::read_control_state;
-use crate::ledger::{Keyring, read_member_context};
-use crate::protocol::{WalContents, WalWrite};
-use anyhow::{Context as _, Result};
-use rampart_types::{CertifiedState, Checkpoint, CommitCertificate, Epoch, Position, Round};
+use crate::ledger::{Keyring, read_member_context, remove_transitions};
+use crate::protocol::{WalContents, WalRecord, WalWrite};
+use anyhow::{Context as _, Result, anyhow};
+use rampart_types::{
+    CertifiedState, Checkpoint, CommitCertificate, ConfigurationNumber, Epoch, MemberId, Position,
+    Round, Transition,
+};
 use std::sync::Arc;
 
 /// A server's keys and its locked data directory.
 pub(super) struct Participant {
     /// Verifies the vertices of the epoch and configuration in which the stored log ends.
     pub context: Context,
+    /// Why this server cannot replay commits. `context` then has no signer.
+    replay_error: Option<anyhow::Error>,
+    member_id: MemberId,
+    pub chain: KnownChain,
     pub epochs: EpochState,
     pub head: Option<CertifiedState>,
     /// The last certificate behind a damaged block.
@@ -41,8 +49,14 @@ pub(super) struct OwnReplay {
 }
 
 impl Participant {
-    /// Locks and recovers the server of `host`.
+    /// Locks and recovers the server of `host`, which must be a member at the end of its log.
     pub fn open(host: &dyn ResumeHost) -> Result<(Self, Box<dyn ResumeStore>)> {
+        let (mut participant, store) = Self::open_any_role(host)?;
+        participant.replay_error.take().map_or(Ok((participant, store)), Err)
+    }
+
+    /// Like [`Self::open`], for the steps that sign nothing.
+    pub fn open_any_role(host: &dyn ResumeHost) -> Result<(Self, Box<dyn ResumeStore>)> {
         let StoppedServer { context, keyring, store, wal, mut records, writer, hash_seed } =
             host.open_server()?;
         let mut epochs = records.epochs;
@@ -63,8 +77,19 @@ impl Participant {
             .chain(epochs.signed_plan)
             .filter(|plan| plan.epoch > epochs.epoch)
             .max_by_key(|plan| plan.epoch);
+        let chain = KnownChain::read(&context, &*store, &records.transitions);
+        let member_id = keyring.get_member_id();
+        let (context, replay_error) = match read_context(context.clone(), keyring, &*store) {
+            Ok(context) => (context, None),
+            Err(error) => {
+                (Context::for_non_member(context.federation, context.verifier), Some(error))
+            }
+        };
         let participant = Self {
-            context: read_context(context, keyring, &*store)?,
+            context,
+            replay_error,
+            member_id,
+            chain,
             epochs,
             head: store.get_head(),
             detached_certificate: store.find_last_detached_state()?.map(|state| state.certificate),
@@ -76,6 +101,49 @@ impl Participant {
             wal_contents: wal,
         };
         Ok((participant, store))
+    }
+
+    /// Makes `context` verify the signers of `chain`, unless the stored log ends with those members.
+    pub fn select_signers(&mut self, chain: &PlanChain) {
+        let digest = chain.signer_chain.get_latest_configuration().committee_digest;
+        if !self.can_replay() || self.context.federation.configuration.committee_digest != digest {
+            self.context = self.chain.build_observer_context(&chain.signer_chain, self.member_id);
+            self.replay_error.get_or_insert_with(|| anyhow!("the log ends with other members"));
+        }
+    }
+
+    /// Returns whether this server can verify the vertices and execute the commits after its log.
+    pub fn can_replay(&self) -> bool {
+        self.replay_error.is_none()
+    }
+
+    /// Returns the highest round in the write-ahead log, if that is of the newest members of `chain`.
+    pub fn find_round_of_signers(&self, chain: &PlanChain) -> Option<Round> {
+        let handover = chain.signer_chain.find_last_handover();
+        let first_number = handover.map(|it| it.change.number).unwrap_or_default();
+        let records = self.wal_contents.records.iter();
+        let rounds =
+            records.filter(|it| matches!(it, WalRecord::Vertex { .. })).map(WalRecord::get_round);
+        rounds.max().filter(|_| {
+            self.wal_contents.get_configuration_number() >= first_number && !self.is_recovering()
+        })
+    }
+
+    /// Replaces the chain of the home, and removes from `store` what `transitions` lack.
+    pub fn store_transitions(
+        &mut self,
+        store: &mut dyn ResumeStore,
+        transitions: &[Transition],
+    ) -> Result<()> {
+        let known = self.chain.list_transitions().iter();
+        let kept_count = known.zip(transitions).take_while(|(known, kept)| known == kept).count();
+        if kept_count < self.chain.list_transitions().len() {
+            remove_transitions(store, ConfigurationNumber(kept_count as u32))?;
+        }
+        if self.records.transitions != transitions {
+            self.writer.write_record(ResumeWrite::Transitions(transitions.to_vec()))?;
+        }
+        Ok(())
     }
 
     pub fn get_head(&self) -> Option<Checkpoint> {
@@ -125,21 +193,21 @@ impl Participant {
         (!is_obsolete).then_some((summary, plan.map(|plan| plan.checkpoint)))
     }
 
-    /// Returns whether this server may have signed commits that `own` lacks.
-    pub fn has_lost_disk(&self, own: &OwnReplay) -> bool {
+    /// Returns whether this server may have signed commits that its replay lacks.
+    pub fn has_lost_disk(&self, detached_round: Option<Round>) -> bool {
         // Entering an epoch discards the records of the log's epoch, and the mark of a loss.
-        self.has_incomplete_disk(own) || self.epochs.epoch > self.get_log_epoch()
+        self.has_incomplete_disk(detached_round) || self.epochs.epoch > self.get_log_epoch()
     }
 
     /// Returns whether the disk lacks anything that this server has signed in its epoch.
-    pub fn has_incomplete_disk(&self, own: &OwnReplay) -> bool {
+    pub fn has_incomplete_disk(&self, detached_round: Option<Round>) -> bool {
         let (signing_floor, is_recovering) = self.wal_contents.get_signing_state();
         // A recovered server lacks what it signed before, until its log has passed those rounds.
         let gc_round = self.get_head().map(|head| head.gc_round).unwrap_or_default();
         is_recovering
             || gc_round < signing_floor
             || !self.records.is_confirmed
-            || own.detached_round.is_some()
+            || detached_round.is_some()
             || self.is_at_start_of_forced_epoch()
     }
 

@@ -2,6 +2,7 @@
 
 use super::exports::Exports;
 use super::files::{Files, Plan, PlanSignature, SignerDisk};
+use super::participant::Participant;
 use crate::{Context, ShareCollector};
 use anyhow::{Context as _, Result};
 use rampart_types::crypto::CheckBudget;
@@ -9,31 +10,38 @@ use rampart_types::{Checkpoint, QuorumSignature, ServerIndex, ServerSet, Stateme
 
 /// The signatures of a plan that has a quorum.
 pub(super) struct PlanQuorum {
-    pub signature: QuorumSignature,
+    /// `None` for a server that cannot replay commits, and therefore stores no block.
+    pub signature: Option<QuorumSignature>,
     pub signers: ServerSet,
     pub intact_signers: ServerSet,
 }
 
 impl PlanQuorum {
     /// Fails unless `files` show that a quorum has signed `plan`.
-    pub fn read(files: Files, context: &Context, plan: &Plan) -> Result<Self> {
+    pub fn read(files: Files, participant: &Participant, plan: &Plan) -> Result<Self> {
+        let context = &participant.context;
         let checkpoint = plan.get_signed_checkpoint();
         let (mut shares, intact_signers) = read_signatures(files, checkpoint);
         let signers = shares.get_senders();
         let (statement, mut budget) = (Statement::Checkpoint(checkpoint), CheckBudget::UNLIMITED);
+        let quorum = context.federation.committee.get_quorum();
+        if !participant.can_replay() && signers.len() >= quorum {
+            return Ok(Self { signature: None, signers, intact_signers });
+        }
         let signature = shares
             .try_aggregate(context, &statement, &mut ServerSet::default(), &mut budget)
             .or_else(|| Exports::read(files, context).find_quorum(checkpoint))
             .with_context(|| {
-                let quorum = context.federation.committee.get_quorum();
                 format!("a quorum is {quorum} servers, but only servers {signers:?} have signed the plan")
             })?;
-        Ok(Self { signature, signers, intact_signers })
+        Ok(Self { signature: Some(signature), signers, intact_signers })
     }
 
     /// Returns whether the signers' `finish` refuses until the server of `context` has signed too.
     pub fn needs_own_signature(&self, context: &Context) -> bool {
-        !self.signers.contains(context.own_index) && self.has_few_intact_signers(context)
+        context.is_member()
+            && !self.signers.contains(context.own_index)
+            && self.has_few_intact_signers(context)
     }
 
     /// Returns whether at most `f` signers have intact disks.

@@ -1,6 +1,7 @@
 //! The steps of a resume before `finish`. `docs/protocol.md` has the safety argument.
 
 use super::certificates::{collect_certificates, read_own_evidence};
+use super::chain::CHAIN_FILE_NAME;
 use super::conflicts::{KnownCertificate, OwnSignatures, PlanConflicts};
 use super::exports::{Exports, format_export_name};
 use super::files::{Export, Files, Plan, PlanLineage, PlanSignature, ServerHistory, SignerDisk};
@@ -12,7 +13,7 @@ use crate::Context;
 use crate::ledger::{EpochStart, StoreError};
 use crate::protocol::Commit;
 use anyhow::{Context as _, Result, ensure};
-use rampart_types::{Checkpoint, Epoch, ServerSet, Statement};
+use rampart_types::{Checkpoint, Epoch, Round, ServerSet, Statement};
 use std::mem::take;
 
 impl<'a> ResumeMachine<'a> {
@@ -24,7 +25,7 @@ impl<'a> ResumeMachine<'a> {
     pub(super) fn export_commits(&self) -> Result<StepOutcome> {
         let (mut participant, store) = Participant::open(self.host)?;
         let own = participant.replay_commits(|_| Ok(()))?;
-        let has_lost_disk = participant.has_lost_disk(&own);
+        let has_lost_disk = participant.has_lost_disk(own.detached_round);
         let OwnReplay { replay, detached_round } = own;
         let name = format_export_name(participant.context.own_index);
         let (log_size, commit_count) = (participant.get_log_size(), replay.commits.len());
@@ -107,10 +108,15 @@ impl<'a> ResumeMachine<'a> {
         let lagging = exports.select_servers(|it| it.last_index < head_index);
         let present = exports.select_servers(|_| true);
         let mut summary = format!("servers {ready:?} have exported and can sign");
+        let chain = participant.chain.split_at_plan(checkpoint);
+        let discard_option = match chain.as_ref().and_then(|it| it.void_checkpoint) {
+            Some(_) => format!(" --discard-changes-after {}", checkpoint.log_size),
+            None => String::new(),
+        };
         if !lagging.is_empty() {
             summary += &format!(
                 "; servers {lagging:?} must run until they have downloaded the log, and export \
-                 again (if they do not, run `rampart resume follow --epoch {log_epoch}` on all servers)"
+                 again (if they do not, run `rampart resume follow --epoch {log_epoch}{discard_option}` on all servers)"
             );
         }
         if let later = present - ready - lagging
@@ -133,6 +139,11 @@ impl<'a> ResumeMachine<'a> {
             final_index: start.find_retiring_index(),
         };
         let plan = Plan { checkpoint, excerpts: own.replay.excerpts, lineage };
+        if let Some(chain) = chain.filter(|it| it.signer_chain.find_last_handover().is_some()) {
+            files.write_file(CHAIN_FILE_NAME, &chain.kept_transitions)?;
+            let name = self.host.describe_file(CHAIN_FILE_NAME);
+            summary += &format!("; publish also {name}, which absent servers need");
+        }
         files.write_file(&name, &plan)?;
         Ok(self.build_outcome(plan.get_signed_checkpoint(), Some(name), &summary))
     }
@@ -153,11 +164,12 @@ impl<'a> ResumeMachine<'a> {
                 previous.is_ok_and(|it| it.disk.is_intact(files, context.own_index, checkpoint));
             match has_entered {
                 true => !was_intact,
-                false => participant.has_lost_disk(&participant.replay_commits(|_| Ok(()))?),
+                false => participant
+                    .has_lost_disk(participant.replay_commits(|_| Ok(()))?.detached_round),
             }
         } else {
             let own = self.check_plan(&participant, store, &plan).map_err(|error| {
-                match PlanQuorum::read(files, &context, &plan) {
+                match PlanQuorum::read(files, &participant, &plan) {
                     Ok(quorum) if !quorum.needs_own_signature(&context) => anyhow::anyhow!(
                         "{error:#}\nA quorum has signed this plan already, so run `rampart resume \
                          finish` first: it refuses if a receipt is at risk"
@@ -165,7 +177,7 @@ impl<'a> ResumeMachine<'a> {
                     _ => error,
                 }
             })?;
-            let has_lost_disk = participant.has_lost_disk(&own);
+            let has_lost_disk = participant.has_lost_disk(own.detached_round);
             participant.store_signed_plan(&plan, own.replay.excerpts)?;
             has_lost_disk
         };
@@ -222,7 +234,7 @@ impl<'a> ResumeMachine<'a> {
         // With a quorum of signatures, any one server can start the epoch. A plan that fails this
         // check has more than `f` signers with lost disks, so the others need no exports.
         let (mut present, has_lost_disk) =
-            (exports.select_servers(|_| true), participant.has_lost_disk(&own));
+            (exports.select_servers(|_| true), participant.has_lost_disk(own.detached_round));
         if (has_lost_disk || present.len() >= quorum) && !self.options.has_checked_disks {
             let mut intact =
                 exports.select_servers(|it| !it.has_lost_disk && it.server != *own_index);
@@ -259,7 +271,7 @@ impl<'a> ResumeMachine<'a> {
 
     /// Following the epoch in which the server signs ends that state.
     pub(super) fn follow_epoch(&self, epoch: Epoch) -> Result<StepOutcome> {
-        let (mut participant, _store) = Participant::open(self.host)?;
+        let (mut participant, mut store) = Participant::open_any_role(self.host)?;
         let log_epoch = participant.get_log_epoch();
         ensure!(
             (log_epoch..=Epoch::MAX).contains(&epoch),
@@ -274,6 +286,16 @@ impl<'a> ResumeMachine<'a> {
             "epoch {epoch} may void receipts, also in this log, and only `rampart resume finish` \
          checks its plan; to accept it unchecked, repeat this command with --discard-after {log_size}"
         );
+        if let Some(position) = self.options.discard_changes_after {
+            ensure!(
+                position >= log_size,
+                "--discard-changes-after is {position}; expected at least {log_size}, at which this \
+                 server's log ends"
+            );
+            let mut transitions = participant.chain.list_transitions().to_vec();
+            transitions.retain(|it| it.certificate.checkpoint.log_size <= position);
+            participant.store_transitions(&mut *store, &transitions)?;
+        }
         if is_forced {
             participant.writer.write_record(ResumeWrite::ForcedEpoch(epoch))?;
         }
@@ -340,14 +362,25 @@ fn find_conflicts(
     };
     let mut conflicts = PlanConflicts::new(start.get_checkpoint());
     conflicts.check_certificates(certificates, participant.get_log_epoch(), &is_prefix)?;
-    conflicts.check_own_signatures(&list_own_signatures(participant, own), &is_prefix)?;
+    let own_signatures = list_own_signatures(participant, own.detached_round);
+    conflicts.check_own_signatures(&own_signatures, &is_prefix)?;
+    // A plan that completes a transition starts no epoch.
+    if start.find_retiring_index().is_none()
+        && let Some(chain) = participant.chain.split_at_plan(start.get_checkpoint())
+        && let Some(checkpoint) = chain.void_checkpoint
+    {
+        conflicts.add_void_transition(checkpoint);
+    }
     Ok(conflicts)
 }
 
-pub(super) fn list_own_signatures(participant: &Participant, own: &OwnReplay) -> OwnSignatures {
+pub(super) fn list_own_signatures(
+    participant: &Participant,
+    detached_round: Option<Round>,
+) -> OwnSignatures {
     OwnSignatures {
         log_size: participant.get_log_size(),
-        detached_round: own.detached_round,
+        detached_round,
         binding_plan: participant.get_binding_plan(),
     }
 }

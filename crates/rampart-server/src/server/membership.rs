@@ -4,6 +4,7 @@ use crate::home::collect_addresses;
 use crate::{Home, HomeKeyring, PeerMismatch, ServerHandle, drivers::Drivers};
 use anyhow::Result;
 use rampart_core::{ledger::Keyring, resume::select_followed_epoch};
+use rampart_storage::{JOINED_EPOCH_FILE_NAME, atomic_file::replace_file};
 use rampart_types::api::{ConfigurationsReply, Role};
 use rampart_types::{ConfigurationNumber, Digest, Epoch};
 use std::{sync::Arc, time::Duration};
@@ -11,20 +12,25 @@ use std::{sync::Arc, time::Duration};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Stores each longer chain outside `data/`, so that a server that loses its disk still knows the
+/// Stores each new chain outside `data/`, so that a server that loses its disk still knows the
 /// members, and deletes retired keys.
 pub(super) async fn maintain_home(handle: ServerHandle, home: Home, drivers: Arc<Drivers>) {
-    let mut stored_digest = Digest(handle.get_federation().id.0);
+    let has_file = home.get_chain_path().exists();
+    let mut stored_digest = (!has_file).then_some(Digest(handle.get_federation().id.0));
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let chain = handle.get_chain();
-        if chain.get_latest_configuration().number == ConfigurationNumber(0) {
+        // The ledger publishes its chain before the control state. A resume can void all of it.
+        let (has_chain, chain) = (handle.get_control_state().is_some(), handle.get_chain());
+        let latest = chain.get_latest_configuration();
+        if latest.number == ConfigurationNumber(0)
+            && (!has_chain || stored_digest == Some(latest.digest))
+        {
             continue;
         }
         let (handle, home, drivers) = (handle.clone(), home.clone(), drivers.clone());
         let update = tokio::task::spawn_blocking(move || -> Result<Digest> {
             let latest = chain.get_latest_configuration();
-            if latest.digest != stored_digest {
+            if Some(latest.digest) != stored_digest {
                 home.write_chain(&ConfigurationsReply::from(&*chain))?;
             }
             if let Some(keyring) = &handle.0.keyring
@@ -35,7 +41,7 @@ pub(super) async fn maintain_home(handle: ServerHandle, home: Home, drivers: Arc
             Ok(latest.digest)
         });
         match update.await.map_err(anyhow::Error::from).flatten() {
-            Ok(digest) => stored_digest = digest,
+            Ok(digest) => stored_digest = Some(digest),
             Err(error) => {
                 tracing::warn!(
                     "cannot update the home after a change of the configuration: {error:#}"
@@ -71,7 +77,7 @@ pub(super) async fn store_addresses(handle: &ServerHandle, home: &Home) {
 
 /// Returns a later epoch that `f + 1` members are in, while this server is no member. It has signed
 /// nothing that a resume could void, so it needs no step of its operator (M13).
-pub(super) async fn wait_for_later_epoch(handle: &ServerHandle) -> Epoch {
+pub(super) async fn wait_for_later_epoch(handle: &ServerHandle, home: &Home) -> Epoch {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if handle.get_role() == Role::Member || handle.get_control_state().is_none() {
@@ -85,6 +91,10 @@ pub(super) async fn wait_for_later_epoch(handle: &ServerHandle) -> Epoch {
         let committee = handle.get_configuration().get_committee();
         if let Some(epoch) = select_followed_epoch(handle.get_federation().epoch, committee, epochs)
         {
+            let path = home.get_data_directory().join(JOINED_EPOCH_FILE_NAME);
+            if let Err(error) = replace_file(&path, epoch.to_string().as_bytes()) {
+                tracing::warn!(%error, "cannot write {}; data/ counts as lost", path.display());
+            }
             return epoch;
         }
     }

@@ -126,6 +126,7 @@ impl ResumeWriter for SimulatedWriter {
         match write {
             ResumeWrite::Epochs(state) => records.epochs = state,
             ResumeWrite::SignedPlan(bytes) => records.signed_plan = Some(bytes),
+            ResumeWrite::Transitions(transitions) => records.transitions = transitions,
             ResumeWrite::SignedEpoch(epoch) => records.signed_epoch = Some(epoch),
             ResumeWrite::ForcedEpoch(epoch) => records.forced_epoch = Some(epoch),
             ResumeWrite::EnteredEpoch(epoch) if records.stored_data_id.is_some() => {

@@ -28,7 +28,7 @@ pub struct Transition {
 impl Transition {
     /// Returns whether `checkpoint` is that of this final commit. A resume can certify the commit
     /// again under another index.
-    fn matches_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+    pub fn matches_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
         let select_fields = |it: &Checkpoint| (it.log_size, it.log_root, it.resume_digest);
         select_fields(&self.certificate.checkpoint) == select_fields(checkpoint)
     }

@@ -12,8 +12,10 @@ use rampart_core::resume::{
 use rampart_server::{Home, HomeKeyring, RollbackDetector, generate_seed};
 use rampart_storage::Wal;
 use rampart_storage::atomic_file::{create_directory, replace_file};
+use rampart_types::api::ConfigurationsReply;
 use rampart_types::{
-    Checkpoint, CommitCertificate, Digest, Epoch, Federation, FederationId, Parameters,
+    Checkpoint, CommitCertificate, ConfigurationNumber, Digest, Epoch, Federation, FederationId,
+    Parameters,
 };
 use rayon::prelude::*;
 use std::os::unix::fs::MetadataExt;
@@ -55,6 +57,7 @@ impl ResumeHost for HomeHost<'_> {
             epochs: home.read_epoch_state(federation_id)?,
             // The machine reports an unreadable plan like a corrupt one.
             signed_plan: has_signed_plan.then(|| read_bytes(&plan_path).unwrap_or_default()),
+            transitions: home.read_chain()?,
             signed_epoch: read_marker(SIGNER_MARKER_NAME),
             forced_epoch: read_marker(FORCED_MARKER_NAME),
             entered_epoch: detector.read_entered_epoch(),
@@ -131,6 +134,10 @@ impl ResumeWriter for HomeWriter {
         match write {
             ResumeWrite::Epochs(state) => self.home.write_epoch_state(self.federation_id, state),
             ResumeWrite::SignedPlan(bytes) => write_file(&self.home.get_signed_plan_path(), &bytes),
+            ResumeWrite::Transitions(configurations) => {
+                let configuration_number = ConfigurationNumber(configurations.len() as u32);
+                self.home.write_chain(&ConfigurationsReply { configuration_number, configurations })
+            }
             ResumeWrite::SignedEpoch(epoch) => write_marker(SIGNER_MARKER_NAME, epoch),
             ResumeWrite::ForcedEpoch(epoch) => write_marker(FORCED_MARKER_NAME, epoch),
             ResumeWrite::EnteredEpoch(epoch) => self.detector.write_entered_epoch(epoch),

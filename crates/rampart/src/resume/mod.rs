@@ -49,6 +49,9 @@ pub enum ResumeCommand {
         /// Accept a later epoch without the checks of `finish`. POSITION is the end of this server's log
         #[arg(long, value_name = "POSITION")]
         discard_after: Option<u64>,
+        /// Forget the changes of members and keys that no log has any more. POSITION is the end of the longest log
+        #[arg(long, value_name = "POSITION")]
+        discard_changes_after: Option<u64>,
     },
 }
 
@@ -95,10 +98,11 @@ pub fn run_resume(command: ResumeCommand, output: Output) -> Result<()> {
         ResumeCommand::Plan { arguments, epoch } => arguments.run_step(ResumeStep::Plan, epoch),
         ResumeCommand::Sign { arguments, epoch } => arguments.run_step(ResumeStep::Sign, epoch),
         ResumeCommand::Finish(arguments) => arguments.run_step(ResumeStep::Finish, None),
-        ResumeCommand::Follow { home, epoch, discard_after } => {
+        ResumeCommand::Follow { home, epoch, discard_after, discard_changes_after } => {
             // This step exchanges no file.
             let mut resume = Resume::new(PathBuf::new());
             resume.options.discard_after = discard_after.map(Position);
+            resume.options.discard_changes_after = discard_changes_after.map(Position);
             resume.run_step(ResumeStep::Follow(Epoch(epoch)), &Home::new(home))
         }
     }?;

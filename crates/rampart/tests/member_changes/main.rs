@@ -1,5 +1,6 @@
 //! Servers join, leave and rotate their keys, through the commands of real operators.
 
+mod evidence;
 mod federation;
 mod keys;
 #[allow(dead_code)]
@@ -7,6 +8,7 @@ mod keys;
 mod mock_server;
 mod policies;
 mod pruning;
+mod resumes;
 mod retired_keys;
 mod returns;
 #[path = "../support/mod.rs"]

@@ -35,10 +35,12 @@ impl Ledger {
         &mut self,
         sender: ServerIndex,
         certificate: &CommitCertificate,
-    ) -> bool {
-        let checkpoint = &certificate.checkpoint;
+    ) -> Result<bool, StoreError> {
+        let (checkpoint, store) = (&certificate.checkpoint, &mut *self.log.store);
+        self.chain.search_rollback(store, (sender, certificate), &mut self.effects)?;
+        self.publish_chain();
         let is_current = self.chain.check_committee(sender, checkpoint, &mut self.effects)
-            && self.chain.get_chain().is_current_checkpoint(checkpoint);
+            && self.chain.is_certificate_current(certificate);
         if is_current && self.is_polling_heads() {
             self.catch_up.follow_peer(
                 &self.log,
@@ -47,7 +49,7 @@ impl Ledger {
                 &mut self.effects,
             );
         }
-        is_current
+        Ok(is_current)
     }
 
     /// Delays the next request after the reply of `sender`, and prefers another peer if it was no news.
@@ -133,9 +135,13 @@ impl Ledger {
         }
         if !self.catch_up.has_target() {
             heads.download_started_at = effects.now;
-            if is_polling_heads && effects.check_deadline(heads.next_request_at) {
-                self.sources.request_data(DataRequest::Head);
-            }
+        }
+        // The log of a resume can end with empty commits before the target.
+        if is_polling_heads
+            && (!self.catch_up.has_target() || self.chain.lacks_current_source())
+            && effects.check_deadline(heads.next_request_at)
+        {
+            self.sources.request_data(DataRequest::Head);
         }
         let is_lagging =
             effects.now > heads.download_started_at + self.request_timeout * MAX_DOWNLOAD_TIMEOUTS;

@@ -32,6 +32,16 @@ impl ConfigurationChain {
             && !transitions.any(|it| select_log(it) == select_log(checkpoint))
     }
 
+    /// Returns whether an honest member of the newest configuration has signed `certificate`, if that
+    /// is valid.
+    pub fn is_witnessed(
+        &self,
+        CommitCertificate { checkpoint, quorum }: &CommitCertificate,
+    ) -> bool {
+        self.check_committee(checkpoint).is_ok()
+            && self.has_present_witness(self.select_checkpoint_signers(checkpoint), &quorum.signers)
+    }
+
     /// Verifies `certificate` if it contradicts the last transitions from a later epoch.
     pub fn find_rollback(&self, certificate: &CommitCertificate) -> Option<ChainRollback> {
         let checkpoint = &certificate.checkpoint;
