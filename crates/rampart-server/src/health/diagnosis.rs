@@ -152,10 +152,15 @@ impl Diagnosis<'_> {
                 CauseCode::Removed,
                 "this server is no member any more; you may stop it and delete its home",
             ),
-            Role::Mirror if !self.handle.uses_upstreams() => (
-                CauseCode::Joining,
-                "this server is no member yet; the members link to it once a proposal to add it has passed, and it then joins by itself",
-            ),
+            // Only the control state tells a joiner from a member that has joined or rotated its keys.
+            Role::Mirror
+                if !self.handle.uses_upstreams() && self.handle.get_control_state().is_some() =>
+            {
+                (
+                    CauseCode::Joining,
+                    "this server is no member yet; the members link to it once a proposal to add it has passed, and it then joins by itself",
+                )
+            }
             Role::Member if self.handle.lacks_member_keys() => (
                 CauseCode::KeysMissing,
                 "keys/ lacks the keys that the newest configuration names for this member, so it cannot sign; restore the backup of keys/ from after the last rotation, or see docs/operations.md",
