@@ -6,6 +6,7 @@ use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode};
 use rampart_types::crypto::MAX_ABSENCE_ID_COUNT;
 use rampart_types::{ConfigurationNumber, Epoch, Event, EventId, Position, ServerIndex};
 use std::{collections::HashMap, time::Duration};
+use tokio::time::Instant;
 
 /// The limit on the requests for statements of absence that one attempt has in flight.
 const MAX_CONCURRENT_STATEMENT_COUNT: usize = 8;
@@ -42,7 +43,8 @@ pub(crate) struct Attempt {
     /// The configuration whose members have signed `expiry_witnesses`.
     pub witness_configuration: ConfigurationNumber,
     pub kind: AttemptKind,
-    reply: Option<BulkReply>,
+    /// The reply, and the end of its upload.
+    reply: Option<(BulkReply, Instant)>,
 }
 
 impl Attempt {
@@ -81,16 +83,18 @@ impl Attempt {
             self.fetch_witnesses(client).await;
             return Ok(Step::Ended);
         };
-        let Some(reply) = &mut self.reply else {
+        let Some((reply, request_time)) = &mut self.reply else {
             let byte_count = self.events.iter().map(|event| event.as_bytes().len()).sum();
             let mut upload = client.request_size.start_upload(byte_count, server.reply_timeout / 3);
-            self.reply = Some(server.submit_bulk(&self.events, wait).await?);
+            let reply = server.submit_bulk(&self.events, wait).await?;
+            // The poll then overlaps the commit, and does not share the uplink with the upload.
+            self.reply = Some((reply, client.start_confirmation()));
             upload.record_acceptance();
             return Ok(Step::Uploaded);
         };
         let Some(frame) = reply.read_frame().await? else { return Ok(Step::Ended) };
         if has_final_outcomes(&frame) {
-            client.confirm_epoch(frame.label).await;
+            client.confirm_epoch(*request_time, frame.label).await;
         }
         match &frame.outcomes {
             BulkOutcomes::Refused { code: ErrorCode::Expired, event_indexes } => {

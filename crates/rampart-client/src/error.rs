@@ -49,11 +49,15 @@ pub enum ClientError {
     Event(#[from] EventError),
     #[error(transparent)]
     Cursor(#[from] CursorError),
-    /// The feed has ended, and every further read returns this error.
+    /// The feed or filtered read has ended, and every further read returns this error.
     #[error(transparent)]
     RolledBack(Box<Rollback>),
-    /// More than `f` members are faulty, or their retired keys are stolen. The client has stopped.
-    #[error("a quorum has certified two different transitions to configuration {0}")]
+    /// More than `f` members are faulty, their retired keys are stolen, or a resume has voided the
+    /// members that could tell. The client has stopped.
+    #[error(
+        "a quorum has certified both the transition to configuration {0} and a log without it; \
+         if a resume has voided that transition, start again without the stored chain"
+    )]
     ConflictingChains(ConfigurationNumber),
     /// The requirement falls to 0 at the start of each day.
     #[error("a registration needs {0} bits of work today; the limit is {limit}", limit = crate::registration::MAX_WORK_BITS)]
@@ -92,6 +96,9 @@ pub enum ErrorCause {
         "the server's certificate is of epoch {epoch}, but the log has reached epoch {known_epoch}"
     )]
     OutdatedEpoch { epoch: Epoch, known_epoch: Epoch },
+    /// The reply's certificate is valid, but whoever has those keys can certify any entry.
+    #[error("the server's certificate is signed by retired members or keys")]
+    RetiredSigners,
 }
 
 /// An error reply of a server.
@@ -167,7 +174,12 @@ impl ErrorCause {
     /// Returns the refusal that stands for the reply of a server that is not `current`.
     pub(crate) fn from_outdated_label(label: Label) -> Self {
         let message = format!("no listed server is current; this one is {}", label.state);
-        let error = ErrorReply::new(ErrorCode::Unavailable, message);
+        Self::from_code(label, ErrorCode::Unavailable, message)
+    }
+
+    /// Returns the refusal that stands for a reply with `label` that is no answer.
+    pub(crate) fn from_code(label: Label, code: ErrorCode, message: String) -> Self {
+        let error = ErrorReply::new(code, message);
         let http_status = error.code.get_http_status();
         Self::Refused(Box::new(RefusedReply { http_status, label, error, retry_after: None }))
     }

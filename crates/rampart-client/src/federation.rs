@@ -1,5 +1,6 @@
 //! The client that trusts no single server.
 
+use crate::chain::ChainState;
 use crate::request_size::RequestSize;
 use crate::submission::{Submission, split_requests};
 use crate::transport::MAX_TIMEOUT;
@@ -7,11 +8,12 @@ use crate::{ClientError, ErrorCause, Feed, ServerClient, SubmitOutcome};
 use futures::StreamExt;
 use rampart_types::api::{FeedCursor, Labelled, ReceiptVerifier, Status};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{Checkpoint, ConfigurationNumber, Event, EventKind, Federation, Position};
+use rampart_types::{Checkpoint, Event, EventKind, Federation, Position};
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// The limit on the requests that one bulk submission has in flight.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
@@ -59,8 +61,11 @@ pub struct FederationClient {
     pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
     /// Whether a poll of all servers has had the reply of a `current` one.
     pub(crate) has_polled: Arc<AtomicBool>,
-    /// The configuration to which this client has verified two different transitions.
-    pub(crate) conflicting_number: Arc<OnceLock<ConfigurationNumber>>,
+    /// The start of the latest poll that has ended.
+    pub(crate) poll_time: Arc<Mutex<Option<Instant>>>,
+    /// Lets concurrent calls share the poll that confirms their replies.
+    pub(crate) poll_lock: Arc<futures::lock::Mutex<()>>,
+    pub(crate) chain_state: Arc<ChainState>,
 }
 
 impl FederationClient {
@@ -89,7 +94,9 @@ impl FederationClient {
             silent_indexes: Arc::default(),
             known_checkpoint: Arc::default(),
             has_polled: Arc::default(),
-            conflicting_number: Arc::default(),
+            poll_time: Arc::default(),
+            poll_lock: Arc::default(),
+            chain_state: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,
@@ -186,6 +193,11 @@ impl FederationClient {
     /// Returns `f + 1`, the number of servers that includes an honest one.
     pub(crate) fn get_weak_quorum(&self) -> usize {
         self.verifier.get_chain().get_latest_configuration().members.len().div_ceil(3)
+    }
+
+    /// Returns the number of servers whose word suffices: `f + 1`, or all listed ones.
+    pub(crate) fn count_witnesses(&self) -> usize {
+        self.get_weak_quorum().min(self.servers.len())
     }
 
     /// Returns the number of servers that a read uses after the hedge delay.

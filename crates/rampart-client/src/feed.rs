@@ -165,7 +165,7 @@ impl Feed {
         }
         loop {
             self.epoch_poll.join_next().await;
-            self.client.check_chain()?;
+            self.client.check_chain_at(self.get_cursor())?;
             self.check_rollback().await?;
             // A reply that has waited for a slow caller is not overdue.
             let mut reply = self.requests.try_join_next_with_id();
@@ -187,8 +187,8 @@ impl Feed {
             // A request may have ended just before it was cancelled.
             if self.slots[reply.server_index].request.take_if(|it| it.0.id() == task_id).is_some() {
                 let was_caught_up = self.is_caught_up;
-                let result = self.apply_reply(reply);
-                let entries = self.client.check_chain().and(result)?;
+                let (cursor, result) = (self.get_cursor(), self.apply_reply(reply));
+                let entries = self.client.check_chain_at(cursor).and(result)?;
                 if !entries.is_empty() || self.is_caught_up && !was_caught_up {
                     return Ok(entries);
                 }

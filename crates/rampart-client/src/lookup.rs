@@ -9,21 +9,39 @@ use rampart_types::api::{
     Account, ErrorCode, EvidenceOutcome, Label, Labelled, Receipt, ServerState, Status,
 };
 use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId, Position};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Mutex, OnceLock};
 use tokio::time::{sleep, timeout};
 
 impl FederationClient {
-    /// Returns the verified receipt of an event. `None` has no proof, and includes a pending event,
-    /// so it never makes it safe to sign the event anew.
+    /// Returns the verified receipt of an event. `None` is the word of `f + 1` servers with the whole
+    /// log, or of all listed ones. It includes a pending event, so it never makes it safe to sign the
+    /// event anew. With fewer such servers the call fails, with `history_pruned` if that is the cause.
     ///
     /// Its entry may be a stub. That of a withheld body needs `f + 1` servers, or all listed ones.
     pub async fn fetch_event(&self, id: &EventId) -> Result<Option<Receipt>, ClientError> {
         let (senders, withheld_error) = (&Mutex::new(StubSenders::default()), &OnceLock::new());
+        let (absences, pruned_reply) = (&Mutex::new(BTreeMap::new()), &OnceLock::new());
+        let build_pruned_error = |(index, label, position): (usize, Label, Position)| {
+            let message = format!(
+                "the server cannot search the entries before position {position}; list archives"
+            );
+            let cause = ErrorCause::from_code(label, ErrorCode::HistoryPruned, message);
+            ClientError::Server { url: self.servers[index].get_url().to_owned(), cause }
+        };
         let request = |index: usize| async move {
             let server = &self.servers[index];
-            let Labelled { label, body } = server.get_event(id).await?;
-            let Some(EventStatus::Saved(receipt)) = body else { return Ok(Err(label)) };
+            let (Labelled { label, body }, first_position) = server.search_event(id).await?;
+            let Some(EventStatus::Saved(receipt)) = body else {
+                if first_position > Position(1) {
+                    pruned_reply.get_or_init(|| (index, label, first_position));
+                    return Err(build_pruned_error((index, label, first_position)));
+                } else if label.state == ServerState::Current {
+                    absences.lock().expect("no holder of the lock panics").insert(index, label);
+                }
+                return Ok(Err(label));
+            };
             let entries = [self.check_receipt(index, &receipt, |it| it.get_id() == *id).await?];
             self.update_body_policy(server, &entries).await;
             let mut senders = senders.lock().expect("no holder of the lock panics");
@@ -33,10 +51,24 @@ impl FederationClient {
             });
             server.attribute_error(result.map(|()| Ok(Labelled { label, body: *receipt })))
         };
-        match (self.find_receipt(request).await, withheld_error.get()) {
+        let result = self.find_receipt(request).await;
+        let absences = absences.lock().expect("no holder of the lock panics");
+        let (absence_count, witness_count) = (absences.len(), self.count_witnesses());
+        match (result, withheld_error.get(), pruned_reply.get(), absences.first_key_value()) {
+            (Ok(Some(receipt)), ..) => Ok(Some(receipt)),
+            (Err(error), ..) if error.is_final() => Err(error),
             // The stub has proven that the event is saved.
-            (Ok(None), Some((server, error))) => server.attribute_error(Err(error.clone())),
-            (result, _) => result,
+            (_, Some((server, error)), ..) => server.attribute_error(Err(error.clone())),
+            (Ok(None), ..) if absence_count >= witness_count => Ok(None),
+            (_, _, Some(reply), _) => Err(build_pruned_error(*reply)),
+            (Ok(None), .., Some((index, label))) => {
+                let message = format!(
+                    "only {absence_count} of {witness_count} required servers report that the event is absent"
+                );
+                let cause = ErrorCause::from_code(*label, ErrorCode::Unavailable, message);
+                self.servers[*index].attribute_error(Err(cause))
+            }
+            (result, ..) => result,
         }
     }
 
@@ -68,14 +100,26 @@ impl FederationClient {
 
     /// Returns the verified entry at `position`. One server suffices for a stub, so it may withhold the body.
     pub async fn fetch_entry(&self, position: Position) -> Result<Entry, ClientError> {
+        Ok(self.fetch_receipt(position, |entry| entry.position == position).await?.0)
+    }
+
+    /// Returns the verified entry at `position`, and its receipt.
+    pub(crate) async fn fetch_receipt(
+        &self,
+        position: Position,
+        is_expected: impl Fn(&Entry) -> bool + Copy,
+    ) -> Result<(Entry, Receipt), ClientError> {
+        let request_time = self.start_confirmation();
         self.race_servers(|index| async move {
             let server = &self.servers[index];
-            let body = server.get_inclusion_proof(position, None).await?.body;
+            let Labelled { label, body } = server.get_inclusion_proof(position, None).await?;
             let error = ErrorCause::from_invalid_reply("the proof has no certificate");
             let certificate = server.attribute_error(body.certificate.ok_or(error))?;
             let receipt =
                 Receipt { entry: body.entry, proof: body.proof, certificate, order: body.order };
-            self.check_receipt(index, &receipt, |entry| entry.position == position).await
+            self.confirm_epoch(request_time, label).await;
+            let entry = self.check_receipt(index, &receipt, is_expected).await?;
+            Ok((entry, receipt))
         })
         .await
     }
@@ -167,8 +211,10 @@ impl FederationClient {
         &self,
         request: impl Fn(usize) -> F,
     ) -> Result<Option<Receipt>, ClientError> {
+        let request_time = self.start_confirmation();
         while let Some(Labelled { label, body: receipt }) = self.find_value(&request).await? {
-            self.confirm_epoch(label).await;
+            self.confirm_epoch(request_time, label).await;
+            self.check_chain()?;
             if self.record_checkpoint(&receipt.certificate.checkpoint).is_ok() {
                 return Ok(Some(receipt));
             }
@@ -184,7 +230,7 @@ impl FederationClient {
         is_expected: impl Fn(&Entry) -> bool,
     ) -> Result<Entry, ClientError> {
         let server = &self.servers[server_index];
-        let verify = || self.get_verifier().verify_receipt_with_stubs(receipt);
+        let verify = || self.get_verifier().verify_receipt_signatures(receipt);
         let entry = self.verify_reply(server, verify).await?;
         if !is_expected(&entry) {
             let error = ErrorCause::from_invalid_reply("the receipt is for another entry");

@@ -14,6 +14,9 @@ pub(crate) const MIN_BYTES_PER_SECOND: u32 = 1000;
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The time for which a poll of all servers waits for `f + 1` replies, after the first.
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time by which a poll may precede a request whose reply it confirms. A resume takes longer,
+/// because it stops and starts a quorum.
+pub(crate) const MAX_POLL_AGE: Duration = Duration::from_millis(500);
 /// The delay after a transient refusal without a longer `Retry-After`.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission.

@@ -1,7 +1,7 @@
 //! The end of the log, found without trusting any one server.
 
 use crate::continuity::check_epoch;
-use crate::policy::{HEDGE_DELAY, INACTIVITY_TIMEOUT, MIN_RETRY_DELAY, POLL_TIMEOUT};
+use crate::policy::{HEDGE_DELAY, INACTIVITY_TIMEOUT, MAX_POLL_AGE, MIN_RETRY_DELAY, POLL_TIMEOUT};
 use crate::{ClientError, ErrorCause, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{ErrorCode, FeedCursor, Label, ServerState};
@@ -18,15 +18,29 @@ struct CheckpointPoll {
     catching_up_indexes: Vec<usize>,
 }
 
+/// One server's label and verified checkpoint, which it lacks before the first commit.
+struct CheckpointReply {
+    server_index: usize,
+    label: Label,
+    checkpoint: Option<Checkpoint>,
+}
+
+/// The reply that starts the timeout of a poll.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequiredReply {
+    Valid,
+    Current,
+}
+
 impl FederationClient {
     /// Returns the log size of the newest certificate that the servers have sent to this client.
     /// It falls only if the log is rolled back.
     ///
     /// No server can raise it, and `f + 1` replies of `current` servers include a recent one.
-    /// With fewer, the other servers get 3 s after the first, or a third of the submit timeout if
-    /// that is less. The preferred server is replaced unless it replies as `current`.
+    /// With fewer, and in a client's first poll, the other servers get 3 s after the first, or a
+    /// third of the submit timeout if that is less. The preferred server is replaced unless it replies as `current`.
     pub async fn fetch_certified_position(&self) -> Result<Position, ClientError> {
-        self.poll_despite_overload().await?;
+        self.poll_despite_overload(RequiredReply::Valid).await?;
         Ok(self.get_known_position())
     }
 
@@ -35,7 +49,7 @@ impl FederationClient {
     /// If none does within the attempt timeout after the first replies, a server that takes part in
     /// the live rounds suffices, as on a very slow network. Otherwise the code is `unavailable`.
     pub async fn fetch_current_position(&self) -> Result<Position, ClientError> {
-        let mut result = self.poll_despite_overload().await?;
+        let mut result = self.poll_despite_overload(RequiredReply::Current).await?;
         let deadline = Instant::now() + self.retry_config.attempt_timeout;
         while result.label.state != ServerState::Current {
             if Instant::now() + self.retry_config.retry_delay >= deadline {
@@ -43,7 +57,7 @@ impl FederationClient {
                 return self.fetch_live_position(result).await;
             }
             sleep(self.retry_config.retry_delay).await;
-            result = self.poll_checkpoints().await.unwrap_or(result);
+            result = self.poll_checkpoints(RequiredReply::Current).await.unwrap_or(result);
         }
         Ok(self.get_known_position())
     }
@@ -78,11 +92,14 @@ impl FederationClient {
     }
 
     /// Repeats a poll that an overloaded server or proxy has refused, within the attempt timeout.
-    async fn poll_despite_overload(&self) -> Result<CheckpointPoll, ClientError> {
+    async fn poll_despite_overload(
+        &self,
+        required_reply: RequiredReply,
+    ) -> Result<CheckpointPoll, ClientError> {
         let config = self.retry_config;
         let deadline = Instant::now() + config.attempt_timeout.min(config.submit_timeout);
         loop {
-            let result = self.poll_checkpoints().await;
+            let result = self.poll_checkpoints(required_reply).await;
             match result.as_ref().err().and_then(ClientError::get_overload_delay) {
                 Some(delay) if Instant::now() + delay < deadline => sleep(delay).await,
                 _ => return result,
@@ -90,101 +107,172 @@ impl FederationClient {
         }
     }
 
-    async fn poll_checkpoints(&self) -> Result<CheckpointPoll, ClientError> {
-        let silent_indexes = self.lock_silent_indexes().clone();
-        let fetch_reply = async |index| {
-            let mut reply = self.fetch_checkpoint(index).await;
-            // One transient error of an honest server would leave only a liar's old certificate.
-            let is_timeout =
-                |error: &ClientError| matches!(error.get_cause(), Some(ErrorCause::Timeout));
-            if self.servers.len() > 1 && reply.as_ref().is_err_and(|error| !is_timeout(error)) {
-                sleep(self.retry_config.retry_delay).await;
-                reply = self.fetch_checkpoint(index).await;
-            }
-            (index, reply)
-        };
-        let mut replies: FuturesUnordered<_> =
-            self.list_server_indexes().map(fetch_reply).collect();
+    async fn poll_checkpoints(
+        &self,
+        required_reply: RequiredReply,
+    ) -> Result<CheckpointPoll, ClientError> {
+        let (start_time, silent_indexes) = (Instant::now(), self.lock_silent_indexes().clone());
+        // Until then `f` may be that of the genesis, and any number of listed servers may be retired.
+        let is_first_poll = !self.has_polled.load(Ordering::Relaxed);
+        let mut requests: FuturesUnordered<_> =
+            self.list_server_indexes().map(|index| self.clone().poll_server(index)).collect();
         let preferred_index = self.get_preferred_index();
-        let (mut result, mut current_indexes) = (Err(ClientError::NoServers), Vec::new());
+        let (mut replies, mut last_error) = (Vec::<CheckpointReply>::new(), None);
+        // A silent server may just have returned from a resume, so a confirmation waits for it briefly.
+        let is_awaited = |index: &usize| {
+            required_reply == RequiredReply::Valid || !silent_indexes.contains(index)
+        };
         let mut awaited_indexes: BTreeSet<_> =
-            self.list_server_indexes().filter(|index| !silent_indexes.contains(index)).collect();
-        let mut failed_indexes = BTreeSet::new();
-        let reply_timeout = self.get_poll_timeout();
+            self.list_server_indexes().filter(is_awaited).collect();
+        let (mut failed_indexes, mut current_indexes) = (BTreeSet::new(), Vec::new());
         let mut deadline: Option<Instant> = None;
+        let mut has_weak_quorum = false;
         while deadline.is_none() || !awaited_indexes.is_empty() {
+            let is_optional = has_weak_quorum && !is_first_poll;
+            if is_optional && !awaited_indexes.contains(&preferred_index) {
+                break;
+            }
             let reply = match deadline {
-                Some(deadline) => timeout_at(deadline, replies.next()).await.unwrap_or(None),
-                None => replies.next().await,
+                Some(deadline) => timeout_at(deadline, requests.next()).await.unwrap_or(None),
+                None => requests.next().await,
             };
             let Some((server_index, reply)) = reply else { break };
             awaited_indexes.remove(&server_index);
             match reply {
-                Ok(label) => {
-                    let mut poll = result.unwrap_or(CheckpointPoll {
-                        server_index,
-                        label,
-                        catching_up_indexes: Vec::new(),
-                    });
-                    if label.state == ServerState::Current {
-                        (poll.server_index, poll.label) = (server_index, label);
-                        current_indexes.push(server_index);
-                    } else if label.state == ServerState::CatchingUp {
-                        poll.catching_up_indexes.push(server_index);
-                    }
-                    result = Ok(poll);
-                }
+                Ok(reply) => replies.push(reply),
                 Err(error) => {
                     failed_indexes.insert(server_index);
-                    result = result.or(Err(error));
+                    last_error = Some(error);
                 }
             }
-            if !current_indexes.is_empty() {
-                deadline.get_or_insert(Instant::now() + reply_timeout);
+            // This server's epoch or chain can outdate the earlier replies.
+            replies.retain(|reply| {
+                let result = reply.checkpoint.iter().try_for_each(|it| self.record_checkpoint(it));
+                let result = self.servers[reply.server_index].attribute_error(result);
+                result.map_err(|error| last_error = Some(error)).is_ok()
+            });
+            current_indexes = list_indexes(&replies, ServerState::Current);
+            if !current_indexes.is_empty()
+                || required_reply == RequiredReply::Valid && !replies.is_empty()
+            {
+                deadline.get_or_insert(Instant::now() + self.get_poll_timeout());
             }
-            if current_indexes.len() >= self.get_weak_quorum() {
-                awaited_indexes.retain(|index| *index == preferred_index);
+            has_weak_quorum = current_indexes.len() >= self.get_weak_quorum();
+            if has_weak_quorum && !is_first_poll || awaited_indexes.is_subset(&silent_indexes) {
                 deadline = deadline.min(Some(Instant::now() + HEDGE_DELAY));
             }
         }
-        if (1..self.get_weak_quorum()).contains(&current_indexes.len()) {
+        if !current_indexes.is_empty() && (is_first_poll || !has_weak_quorum) {
             awaited_indexes.union(&failed_indexes).for_each(|index| self.mark_silent(*index));
+        }
+        if !requests.is_empty() {
+            // A late reply still informs the next calls.
+            tokio::spawn(timeout_at(start_time + POLL_TIMEOUT, requests.count()));
         }
         if let Some(index) = self.list_server_indexes().find(|i| current_indexes.contains(i)) {
             self.prefer_server(index);
             self.has_polled.store(true, Ordering::Relaxed);
         }
-        self.check_chain().and(result)
+        self.record_poll_time(start_time);
+        self.check_chain()?;
+        let reply = replies.iter().rfind(|it| it.label.state == ServerState::Current);
+        let Some(&CheckpointReply { server_index, label, .. }) = reply.or(replies.first()) else {
+            return Err(last_error.unwrap_or(ClientError::NoServers));
+        };
+        let catching_up_indexes = list_indexes(&replies, ServerState::CatchingUp);
+        Ok(CheckpointPoll { server_index, label, catching_up_indexes })
+    }
+
+    async fn poll_server(self, index: usize) -> (usize, Result<CheckpointReply, ClientError>) {
+        let mut reply = self.fetch_checkpoint(index).await;
+        // One transient error of an honest server would leave only a liar's old certificate.
+        let is_timeout =
+            |error: &ClientError| matches!(error.get_cause(), Some(ErrorCause::Timeout));
+        if self.servers.len() > 1 && reply.as_ref().is_err_and(|error| !is_timeout(error)) {
+            sleep(self.retry_config.retry_delay).await;
+            reply = self.fetch_checkpoint(index).await;
+        }
+        (index, reply)
     }
 
     fn get_poll_timeout(&self) -> Duration {
         POLL_TIMEOUT.min(self.retry_config.submit_timeout / 3)
     }
 
-    /// Precedes the use of a receipt or statement whose reply has `label`. It polls all servers if
-    /// this client never has, or if that server may have missed a resume.
-    pub(crate) async fn confirm_epoch(&self, label: Label) {
-        let may_be_outdated = matches!(label.state, ServerState::NoQuorum | ServerState::Halted);
-        if may_be_outdated || !self.has_polled.load(Ordering::Relaxed) {
-            self.refresh_known_epoch().await;
+    /// Starts the poll that [`Self::confirm_epoch`] needs, so that it runs beside the caller's request.
+    /// Returns the `request_time` for that call.
+    pub(crate) fn start_confirmation(&self) -> Instant {
+        let request_time = Instant::now();
+        if !self.is_confirmed(request_time) {
+            let client = self.clone();
+            tokio::spawn(async move { client.poll_unless_confirmed(request_time).await });
+        }
+        request_time
+    }
+
+    /// Precedes the use of a reply with `label`. Waits for a poll of all servers that is as recent
+    /// as `request_time`, or as the reply if that server may have missed a resume.
+    pub(crate) async fn confirm_epoch(&self, request_time: Instant, label: Label) {
+        match label.state {
+            ServerState::NoQuorum | ServerState::Halted => self.refresh_known_epoch().await,
+            _ => self.poll_unless_confirmed(request_time).await,
         }
     }
 
-    /// Asks all servers for their checkpoints, so that no single one can conceal a later epoch.
+    pub(crate) async fn poll_unless_confirmed(&self, request_time: Instant) {
+        if !self.is_confirmed(request_time) {
+            let _guard = self.poll_lock.lock().await;
+            if !self.is_confirmed(request_time) {
+                self.refresh_known_epoch().await;
+            }
+        }
+    }
+
+    fn is_confirmed(&self, request_time: Instant) -> bool {
+        self.servers.len() == 1
+            || self.lock_poll_time().is_some_and(|time| time + MAX_POLL_AGE >= request_time)
+    }
+
+    fn record_poll_time(&self, start_time: Instant) {
+        let mut poll_time = self.lock_poll_time();
+        *poll_time = poll_time.max(Some(start_time));
+    }
+
+    fn lock_poll_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.poll_time.lock().expect("no holder of the lock panics")
+    }
+
+    /// Asks all servers for their checkpoints, so that no single one can conceal a later epoch or
+    /// configuration.
     pub(crate) async fn refresh_known_epoch(&self) {
         if self.servers.len() > 1 {
+            let (start_time, poll) = (Instant::now(), self.poll_checkpoints(RequiredReply::Valid));
             // The caller's own requests report the servers' failures.
-            let _ = timeout(2 * self.get_poll_timeout(), self.poll_checkpoints()).await;
+            let _ = timeout(2 * self.get_poll_timeout(), poll).await;
+            self.record_poll_time(start_time);
         }
     }
 
-    /// Records a verified checkpoint. Fails if a later epoch is known, which may have voided it.
+    /// Records a verified checkpoint. Fails if its keys are retired, or if a later epoch is known,
+    /// which may have voided it.
     pub(crate) fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ErrorCause> {
         let (chain, mut known) = (self.get_verifier().get_chain(), self.lock_known_checkpoint());
         // A transition that has arrived since can show that retired keys have signed it.
-        known.take_if(|it| chain.check_committee(it).is_err());
+        known.take_if(|it| !chain.is_current_checkpoint(it) || chain.check_committee(it).is_err());
+        if !chain.is_current_checkpoint(checkpoint) || chain.check_committee(checkpoint).is_err() {
+            return Err(ErrorCause::RetiredSigners);
+        }
+        let has_present_signers = |it: &Checkpoint| {
+            it.committee_digest == chain.get_latest_configuration().committee_digest
+        };
         let known = known.get_or_insert(*checkpoint);
-        *known = std::cmp::max_by_key(*checkpoint, *known, |it| (it.commit_index, it.log_size));
+        *known = std::cmp::max_by_key(*checkpoint, *known, |it| {
+            (has_present_signers(it), it.commit_index, it.log_size)
+        });
+        // Retired keys can also sign another handover, so it counts only until the log grows.
+        if !has_present_signers(checkpoint) && checkpoint.log_root != known.log_root {
+            return Err(ErrorCause::RetiredSigners);
+        }
         check_epoch(checkpoint, known.commit_index.get_epoch())
     }
 
@@ -217,29 +305,48 @@ impl FederationClient {
         });
     }
 
+    pub(crate) fn count_responsive_servers(&self) -> usize {
+        self.servers.len() - self.lock_silent_indexes().len()
+    }
+
     fn lock_silent_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
         self.silent_indexes.lock().expect("no holder of the lock panics")
     }
 
-    /// Verifies and records a server's checkpoint, and returns its label.
-    async fn fetch_checkpoint(&self, index: usize) -> Result<Label, ClientError> {
+    /// Verifies and records a server's checkpoint.
+    async fn fetch_checkpoint(&self, index: usize) -> Result<CheckpointReply, ClientError> {
         let server = &self.servers[index];
         let reply = match server.get_checkpoint().await {
             Err(error) => match error.get_refused_reply() {
                 Some(reply) if reply.error.code == ErrorCode::NotFound => {
-                    return self.fetch_server_status(index).await.map(|_| reply.label);
+                    self.fetch_server_status(index).await?;
+                    return Ok(CheckpointReply {
+                        server_index: index,
+                        label: reply.label,
+                        checkpoint: None,
+                    });
                 }
                 _ => return Err(error),
             },
             Ok(reply) => reply,
         };
+        self.record_server_certificate(server, &reply.body);
         let verify = || self.get_verifier().verify_certificate(&reply.body);
         if let Err(error) = self.verify_reply(server, verify).await {
             // The usual cause is a server of another federation, which its status reveals.
             self.fetch_server_status(index).await?;
             return Err(error);
         }
-        server.attribute_error(self.record_checkpoint(&reply.body.checkpoint))?;
-        Ok(reply.label)
+        let checkpoint = reply.body.checkpoint;
+        server.attribute_error(self.record_checkpoint(&checkpoint))?;
+        Ok(CheckpointReply {
+            server_index: index,
+            label: reply.label,
+            checkpoint: Some(checkpoint),
+        })
     }
+}
+
+fn list_indexes(replies: &[CheckpointReply], state: ServerState) -> Vec<usize> {
+    replies.iter().filter(|it| it.label.state == state).map(|it| it.server_index).collect()
 }

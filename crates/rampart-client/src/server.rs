@@ -159,10 +159,22 @@ impl ServerClient {
         )
     }
 
-    /// Returns an event's status, or `None` if it is neither saved nor pending on this server.
+    /// Returns an event's status, or `None` if it is neither pending nor among the entries that this
+    /// server indexes.
     pub async fn get_event(&self, id: &EventId) -> Reply<Option<EventStatus>> {
+        Ok(self.search_event(id).await?.0)
+    }
+
+    /// Like [`Self::get_event`]. Also returns the first position that a `None` covers.
+    pub(crate) async fn search_event(
+        &self,
+        id: &EventId,
+    ) -> Result<(Labelled<Option<EventStatus>>, Position), ClientError> {
         let request = self.build_get(&format!("/v1/events/{id}"));
-        convert_not_found(self.fetch_event_status(request, Duration::ZERO).await)
+        let reply = self.fetch_event_status(request, Duration::ZERO).await;
+        let refusal = reply.as_ref().err().and_then(ClientError::get_refused_reply);
+        let first_position = refusal.and_then(|it| it.error.first_indexed_position);
+        Ok((convert_not_found(reply)?, first_position.unwrap_or(Position(1))))
     }
 
     /// Returns at most `limit` entries from position `from`, in JSON.

@@ -1,6 +1,7 @@
 //! The failover and retries of one request's events.
 
 mod expiry;
+mod pruned;
 
 use crate::attempt::{Attempt, AttemptKind, Step};
 use crate::policy::{MIN_RETRY_DELAY, compute_backoff, compute_transfer_time};
@@ -27,7 +28,7 @@ pub enum SubmitOutcome {
     /// The event has a position. Its proof and certificate are verified.
     Saved(SavedEvent),
     /// `f + 1` servers have signed that the log has reached the event's expiry position without
-    /// it. It is safe to sign it anew.
+    /// it, or the verified log shows that. It is safe to sign it anew.
     Expired,
     /// No honest server has admitted the event in this call. An earlier call, or a server that
     /// lied, may still save it.
@@ -48,25 +49,37 @@ pub struct Refusal {
 
 /// A verified entry. Events that were saved together share their proof.
 #[derive(Clone, Debug)]
-pub struct SavedEvent {
-    group: Arc<IncludedGroup>,
-    entry_index: usize,
+pub struct SavedEvent(SavedProof);
+
+#[derive(Clone, Debug)]
+enum SavedProof {
+    Group { group: Arc<IncludedGroup>, entry_index: usize },
+    Single(Arc<(Entry, Receipt)>),
 }
 
 impl SavedEvent {
     /// Returns the entry, with its position, day and verdict.
     pub fn get_entry(&self) -> &Entry {
-        &self.group.get_entries()[self.entry_index]
+        match &self.0 {
+            SavedProof::Group { group, entry_index } => &group.get_entries()[*entry_index],
+            SavedProof::Single(proof) => &proof.0,
+        }
     }
 
     /// Returns the certificate that covers the entry.
     pub fn get_certificate(&self) -> &CommitCertificate {
-        self.group.get_certificate()
+        match &self.0 {
+            SavedProof::Group { group, .. } => group.get_certificate(),
+            SavedProof::Single(proof) => &proof.1.certificate,
+        }
     }
 
     /// Returns the receipt, which anyone with the genesis can verify offline.
     pub fn build_receipt(&self) -> Receipt {
-        self.group.build_receipt(self.entry_index)
+        match &self.0 {
+            SavedProof::Group { group, entry_index } => group.build_receipt(*entry_index),
+            SavedProof::Single(proof) => proof.1.clone(),
+        }
     }
 }
 
@@ -105,6 +118,8 @@ struct EventProgress {
     refusing_servers: BTreeSet<usize>,
     /// The indexes of the servers with an open request for a statement of absence.
     pending_witnesses: BTreeSet<usize>,
+    /// Whether a server has pruned the positions that the event can have.
+    is_pruned: bool,
     /// Whether `f` further servers have been asked for a statement without an upload.
     has_concurrent_witnesses: bool,
     /// The epochs, configurations and indexes of the members that have signed the event's expiry.
@@ -122,7 +137,7 @@ impl EventProgress {
     fn finish_without_receipt(&mut self) {
         let refusal = self.last_refusal.clone();
         self.outcome.get_or_insert(match self.unanswered_attempt_count {
-            0 => SubmitOutcome::Refused(refusal),
+            0 if !self.is_pruned => SubmitOutcome::Refused(refusal),
             _ => SubmitOutcome::Unknown(refusal),
         });
     }
@@ -162,6 +177,7 @@ impl<'a> Submission<'a> {
             unanswered_attempt_count: 0,
             refusing_servers: BTreeSet::new(),
             pending_witnesses: BTreeSet::new(),
+            is_pruned: false,
             has_concurrent_witnesses: false,
             expiry_witnesses: BTreeSet::new(),
         };
@@ -190,6 +206,8 @@ impl<'a> Submission<'a> {
         let deadline = Instant::now() + self.client.retry_config.submit_timeout;
         // Every attempt records its events as unanswered first, so cancelling it is safe.
         let _ = timeout_at(deadline + FINAL_REPLY_TIMEOUT, self.retry_until(deadline)).await;
+        // The outcome of an event that the search has not reached is unknown.
+        let _ = timeout_at(deadline, self.search_pruned_events()).await;
         self.finish_events(|_| true);
         self.progress.iter_mut().filter_map(|progress| progress.outcome.take()).collect()
     }
@@ -213,6 +231,9 @@ impl<'a> Submission<'a> {
             }
             if self.queued_servers.is_empty() && (has_attempt_ended || attempts.is_empty()) {
                 self.end_pass();
+                if self.needs_only_search() {
+                    return;
+                }
             }
             let can_retry = self.next_pass_time.is_some_and(|time| time < deadline);
             if self.is_complete() || attempts.is_empty() && !can_retry {
@@ -303,6 +324,7 @@ impl<'a> Submission<'a> {
             let is_last_pass = self.pass_count >= self.client.retry_config.max_refused_pass_count;
             self.finish_events(|event| {
                 is_last_pass
+                    && !event.is_pruned
                     && event.unanswered_attempt_count == 0
                     && event.pending_witnesses.is_empty()
             });
@@ -395,9 +417,11 @@ impl<'a> Submission<'a> {
                 let group = self.client.get_verifier().verify_saved_group(*group, &attempt.events);
                 let group = Arc::new(server.attribute_error(group)?);
                 let checkpoint = &group.get_certificate().checkpoint;
+                self.client.check_chain()?;
                 server.attribute_error(self.client.record_checkpoint(checkpoint))?;
                 for (entry_index, index) in indexes.into_iter().enumerate() {
-                    let saved = SavedEvent { group: Arc::clone(&group), entry_index };
+                    let saved =
+                        SavedEvent(SavedProof::Group { group: Arc::clone(&group), entry_index });
                     self.progress[index].outcome = Some(SubmitOutcome::Saved(saved));
                 }
                 self.has_receipt = true;
@@ -432,6 +456,8 @@ impl<'a> Submission<'a> {
 
     fn record_refusal(&mut self, indexes: &[usize], refusal: &Refusal, is_definite: bool) {
         for index in indexes {
+            self.progress[*index].is_pruned |=
+                refusal.code == Some(ErrorCode::HistoryPruned) && self.may_be_pruned(*index);
             self.progress[*index].last_refusal = refusal.clone();
             self.progress[*index].unanswered_attempt_count -= usize::from(is_definite);
         }

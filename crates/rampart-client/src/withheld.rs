@@ -1,12 +1,19 @@
 //! Decides when a stub without proof of its finality is delivered (E2).
 
+use crate::policy::POLL_TIMEOUT;
 use crate::transport::MAX_REPLY_BYTES;
 use crate::{ClientError, FederationClient, ServerClient};
+use futures::{
+    StreamExt,
+    future::{join, ready},
+    stream::FuturesUnordered,
+};
 use rampart_types::api::{ErasuresReply, Labelled, OrderProofsReply, ReceiptError};
 use rampart_types::{
     BodyPolicy, BodyStatus, Entry, EntryContent, EventId, MAX_PROVEN_ORDER_COUNT, Position, Verdict,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::{Instant, timeout};
 
 /// The JSON of an order with its proof has up to 25 KiB.
 const MAX_ORDER_REPLY_BYTES: usize = (MAX_PROVEN_ORDER_COUNT + 1) * (32 << 10);
@@ -30,7 +37,7 @@ impl StubSenders {
         {
             let senders = self.0.entry((entry.position, entry.get_id())).or_default();
             senders.insert(server_index);
-            if senders.len() < client.get_weak_quorum().min(client.servers.len()) {
+            if senders.len() < client.count_witnesses() {
                 result = result.and(Err((index, ReceiptError::Withheld(entry.position))));
             }
         }
@@ -54,7 +61,7 @@ impl FederationClient {
     }
 
     /// Returns whether `entry` is a stub that no verified rule or order explains.
-    fn is_unexplained(&self, policy: &BodyPolicy, entry: &Entry) -> bool {
+    pub(crate) fn is_unexplained(&self, policy: &BodyPolicy, entry: &Entry) -> bool {
         policy.is_withheld(entry) && !self.get_verifier().is_withholding_approved(entry)
     }
 
@@ -66,6 +73,26 @@ impl FederationClient {
     /// Asks `server` for the changes of parameters and the orders that explain its stubs among the
     /// ascending `entries`. After a failure those stubs count as withheld.
     pub(crate) async fn update_body_policy(&self, server: &ServerClient, entries: &[Entry]) {
+        self.download_explanations(server, entries).await;
+        let policy = self.get_verifier().get_body_policy();
+        if entries.iter().any(|it| policy.is_withheld(it) && !self.is_unexplained(&policy, it)) {
+            // The sender may conceal that the order is cancelled, or that its grace period is over.
+            join(self.refresh_chain(), self.poll_unless_confirmed(Instant::now())).await;
+        }
+    }
+
+    /// Extends the chain from `f + 1` servers, or from those that answer within the poll timeout.
+    async fn refresh_chain(&self) {
+        let number = self.get_configuration_number();
+        let downloads: FuturesUnordered<_> =
+            self.servers.iter().map(|server| self.download_chain(server, number)).collect();
+        let successes = downloads.filter(|result| ready(result.is_ok()));
+        let witness_count = self.count_witnesses().min(self.count_responsive_servers());
+        // Servers that do not answer cannot refute an order.
+        let _ = timeout(POLL_TIMEOUT, successes.take(witness_count).count()).await;
+    }
+
+    async fn download_explanations(&self, server: &ServerClient, entries: &[Entry]) {
         let is_rejected = |entry: &&Entry| matches!(entry.content, EntryContent::Event { verdict, .. } if verdict.is_rejection());
         if self.list_unexplained_stubs(entries).iter().any(is_rejected) {
             let _ = self.download_chain(server, self.get_configuration_number()).await;

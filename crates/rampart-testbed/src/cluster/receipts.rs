@@ -75,7 +75,7 @@ pub fn verify_receipts(arguments: VerifyArguments) -> Result<()> {
     let verify_line = |line: io::Result<String>| {
         let receipt = Receipt::from_json(&line?)?;
         let position = receipt.entry.position;
-        let entry = (client.get_verifier().verify_receipt(&receipt))
+        let entry = (client.get_verifier().verify_receipt_signatures(&receipt))
             .with_context(|| format!("the receipt of position {position} does not verify"))?;
         let served = entries.get(position.0 as usize - 1);
         ensure!(

@@ -71,8 +71,8 @@ pub(super) struct KnownOrders {
     epoch: Epoch,
     day: Day,
     pub enacted: TargetIndex,
-    /// The last day of the grace period of each approved target.
-    approved: BTreeMap<ErasureTarget, Day>,
+    /// For each approved target, the position of its latest order and the last day of its grace period.
+    approved: BTreeMap<ErasureTarget, (Position, Day)>,
 }
 
 impl KnownOrders {
@@ -83,7 +83,7 @@ impl KnownOrders {
             *self = Self { epoch, day, ..Self::default() };
         } else if epoch == self.epoch && day > self.day {
             self.day = day;
-            self.approved.retain(|_, last_day| *last_day >= day);
+            self.approved.retain(|_, (_, last_day)| *last_day >= day);
         }
     }
 
@@ -100,12 +100,16 @@ impl KnownOrders {
             OrderStage::Enacted => self.enacted.insert_order(entry.position, &order.targets),
             OrderStage::Approved if last_day < self.day => {}
             OrderStage::Approved => {
-                self.approved.extend(order.targets.iter().map(|target| (*target, last_day)))
+                for target in &order.targets {
+                    let known = self.approved.entry(*target).or_default();
+                    *known = (entry.position, last_day).max(*known);
+                }
             }
         }
     }
 
-    pub fn is_approved(&self, entry: &Entry) -> bool {
-        ErasureTarget::from_entry(entry).is_some_and(|target| self.approved.contains_key(&target))
+    /// Returns the position of the order within its grace period that names `entry`.
+    pub fn find_approved_order(&self, entry: &Entry) -> Option<Position> {
+        Some(self.approved.get(&ErasureTarget::from_entry(entry)?)?.0)
     }
 }

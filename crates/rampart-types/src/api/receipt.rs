@@ -7,8 +7,8 @@ use super::{
 use crate::crypto::{FederationVerifier, GenesisKeyError, QuorumError, QuorumVerifier, Verifier};
 use crate::{
     BodyPolicy, CertificateError, ChainError, Checkpoint, CommitCertificate, ConfigurationChain,
-    Day, Digest, Entry, EntryContent, ErasureOrder, ErasurePolicy, ErasureTarget, Event,
-    Federation, OrderStage, Position, Transition, Verdict, encode, merkle,
+    Day, Digest, ERASURE_POLICY_PREFIX, Entry, EntryContent, ErasureOrder, ErasurePolicy,
+    ErasureTarget, Event, Federation, OrderStage, Position, Transition, Verdict, encode, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -111,6 +111,11 @@ pub enum ReceiptError {
     Withheld(Position),
     #[error("the entry at position {0} is no approved or enacted order that names the stub")]
     Order(Position),
+    #[error(
+        "the signatures are valid, but the chain shows that the certificate's keys are retired or \
+         that a resume has followed it, so it does not prove that the log has position {0}"
+    )]
+    Superseded(Position),
 }
 
 impl ReceiptError {
@@ -137,6 +142,7 @@ impl ReceiptError {
             Self::Inclusion => "inclusion",
             Self::Withheld(_) => "withheld",
             Self::Order(_) => "order",
+            Self::Superseded(_) => "superseded",
             Self::CommitteeDigest { .. } => "committee_digest",
             Self::Certificate(error) => error.get_reason(),
         }
@@ -195,6 +201,13 @@ impl ReceiptVerifier {
         })
     }
 
+    /// Replaces the chain by `chain`, which derives from [`Self::get_chain`].
+    pub fn replace_chain(&self, chain: ConfigurationChain) {
+        let mut known_chain = self.chain.write().unwrap_or_else(PoisonError::into_inner);
+        *known_chain = chain;
+        self.lock_cache().clear();
+    }
+
     /// Returns the verified chain. [`Self::extend_chain`] blocks while the result lives.
     pub fn get_chain(&self) -> RwLockReadGuard<'_, ConfigurationChain> {
         self.chain.read().unwrap_or_else(PoisonError::into_inner)
@@ -212,10 +225,17 @@ impl ReceiptVerifier {
         policy
     }
 
-    /// Returns whether a verified order names `entry`, and is within its grace period on the newest
-    /// certified day. Honest servers then withhold that body (E2).
+    /// Returns whether a verified order names `entry`, is within its grace period on the newest
+    /// certified day, and is not cancelled by the chain. Honest servers then withhold that body (E2).
     pub fn is_withholding_approved(&self, entry: &Entry) -> bool {
-        self.lock_orders().is_approved(entry)
+        let Some(order_position) = self.lock_orders().find_approved_order(entry) else {
+            return false;
+        };
+        let chain = self.get_chain();
+        let later_transitions =
+            chain.list_transitions_after(chain.find_configuration_number(order_position));
+        let mut names = later_transitions.iter().flat_map(|it| it.change.parameters.keys());
+        !names.any(|name| name.starts_with(ERASURE_POLICY_PREFIX))
     }
 
     /// Checks that `certificate` covers an approved or enacted order, and remembers that order.
@@ -236,15 +256,33 @@ impl ReceiptVerifier {
 
     /// Checks every field of `receipt` and returns its entry, which is complete or a final stub.
     pub fn verify_receipt(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
-        match self.verify_entry_and_order(receipt)? {
-            (entry, Some(OrderStage::Enacted)) => Ok(entry),
-            (entry, _) => self.check_bodies(std::slice::from_ref(&entry)).map(|()| entry),
+        let (entry, stage) = self.verify_entry_and_order(receipt)?;
+        self.check_not_superseded(&receipt.certificate, entry.position)?;
+        match stage {
+            Some(OrderStage::Enacted) => Ok(entry),
+            _ => self.check_bodies(std::slice::from_ref(&entry)).map(|()| entry),
         }
     }
 
     /// Like [`Self::verify_receipt`], but the entry's body may be withheld.
     pub fn verify_receipt_with_stubs(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
+        let entry = self.verify_receipt_signatures(receipt)?;
+        self.check_not_superseded(&receipt.certificate, entry.position).map(|()| entry)
+    }
+
+    /// Like [`Self::verify_receipt_with_stubs`], but the certificate may be superseded. The result
+    /// then proves only what its keys have signed, so compare it with the log.
+    pub fn verify_receipt_signatures(&self, receipt: &Receipt) -> Result<Entry, ReceiptError> {
         self.verify_entry_and_order(receipt).map(|(entry, _)| entry)
+    }
+
+    fn check_not_superseded(
+        &self,
+        certificate: &CommitCertificate,
+        position: Position,
+    ) -> Result<(), ReceiptError> {
+        let is_superseded = self.get_chain().is_superseded(certificate);
+        (!is_superseded).then_some(()).ok_or(ReceiptError::Superseded(position))
     }
 
     fn verify_entry_and_order(
@@ -301,7 +339,8 @@ impl ReceiptVerifier {
     ) -> Result<IncludedGroup, ReceiptError> {
         let mut group = group.verify_inclusion(&self.federation.id, events)?;
         self.verify_certificate(group.get_certificate())?;
-        group.drop_bodies(&self.get_body_policy());
+        // The group has no proof of an order, without which an erased event's stub would not verify.
+        group.drop_bodies(&self.get_chain().get_body_policy());
         Ok(group)
     }
 
@@ -310,11 +349,14 @@ impl ReceiptVerifier {
     /// Event signatures are not verified again: the quorum has vouched for them.
     pub fn verify_page(&self, page: &EntryPage) -> Result<Vec<Entry>, ReceiptError> {
         let (entries, _) = self.verify_page_with_stubs(page)?;
+        if let Some((certificate, entry)) = page.certificate.as_ref().zip(entries.first()) {
+            self.check_not_superseded(certificate, entry.position)?;
+        }
         self.check_bodies(&entries).map(|()| entries)
     }
 
-    /// Like [`Self::verify_page`], but bodies may be withheld. Also returns the tree of a page that
-    /// has entries.
+    /// Like [`Self::verify_page`], but bodies may be withheld, and the certificate may be
+    /// superseded. Also returns the tree of a page that has entries.
     pub fn verify_page_with_stubs(
         &self,
         page: &EntryPage,

@@ -1,6 +1,6 @@
 //! `rampart demo`: an account ages into the right to post on a temporary cluster.
 
-use super::verify::verify_receipt_file;
+use super::verify::{VerifiedReceipt, verify_receipt_file};
 use crate::{
     cluster::{Cluster, FederationSpec, Supervisor, create_federation, find_free_ports},
     output::{Output, describe_entry},
@@ -88,7 +88,8 @@ async fn run_steps(directory: &Path, output: Output) -> Result<DemoReport> {
     )?;
     let receipt_path = directory.join("receipt.json");
     fs::write(&receipt_path, serde_json::to_vec(&accepted_post)?)?;
-    let (receipt, entry, _) = verify_receipt_file(&cluster.genesis, &[], &receipt_path)?;
+    let VerifiedReceipt { receipt, entry, .. } =
+        verify_receipt_file(&cluster.genesis, &[], &receipt_path)?;
     let signer_count = receipt.certificate.quorum.decode_signers(federation.committee)?.len();
     output
         .print_note(format!("   {}; signed by {signer_count} servers", describe_entry(&entry)))?;

@@ -79,7 +79,8 @@ fn describe_result(result: &PresentedCertificate) -> String {
     let meaning = match result.outcome {
         EvidenceOutcome::Consistent => "consistent; the server's log has them",
         EvidenceOutcome::Outdated => {
-            "outdated; a resume has voided some of them, unless the server is still catching up"
+            "outdated; a resume has voided some of them, or retired keys have signed another log, \
+             unless the server is still catching up"
         }
         EvidenceOutcome::Pending => {
             "pending; the server signs no checkpoint until its log has reached the certificate"

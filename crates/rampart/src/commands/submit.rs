@@ -7,7 +7,7 @@ use crate::{
     saved_output::parse_saved_output,
     signal::ShutdownSignals,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
 use rampart_client::{ClientError, FederationClient, Refusal, RetryConfig, SubmitOutcome};
 use rampart_types::{
@@ -155,7 +155,14 @@ async fn prepare_event(
         let client = arguments.connection.connect(create_retry_config()).await?;
         let event = match (&signed_event, &account, arguments.kind) {
             (Some(event), ..) => {
-                let event = event.to_event(&client.get_federation().id)?;
+                let event = match event.to_event(&client.get_federation().id) {
+                    // That is no refusal: only a saved event has a stub.
+                    Err(FieldError::Stub) => bail!(
+                        "--event has a stub, which cannot be submitted; check its receipt with \
+                         `rampart verify`, or pass the event with its body"
+                    ),
+                    result => result?,
+                };
                 // The first receipt needs this poll anyway, and it replaces a frozen server.
                 if arguments.connection.has_several_servers() {
                     let poll_timeout = (deadline - Instant::now()) / 2;

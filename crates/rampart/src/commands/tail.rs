@@ -98,6 +98,7 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
         filter,
         from,
         is_waiting: true,
+        cursor: feed.get_cursor(),
         ..EntryQuery::default()
     });
     while remaining_count > 0 {
@@ -133,7 +134,7 @@ async fn read_matches(
 ) -> Result<Vec<Entry>, ClientError> {
     query.limit = limit;
     let matches = client.fetch_match_page(query).await?;
-    query.from = Some(matches.next);
+    (query.from, query.cursor) = (Some(matches.next), matches.cursor);
     Ok(matches.entries)
 }
 

@@ -33,31 +33,51 @@ pub struct VerifyArguments {
     /// Accept the receipt of an entry whose body a server withholds
     #[arg(long = "allow-withheld")]
     allows_withheld: bool,
+    /// Check only the signatures of a receipt that retired keys have signed, or that precedes a resume
+    #[arg(long = "allow-superseded")]
+    allows_superseded: bool,
     /// A receipt, or a saved API reply that holds one; - for standard input
     #[arg(value_name = "RECEIPT_FILE")]
     receipt_path: PathBuf,
 }
 
+/// A receipt whose signatures and proofs are valid.
+pub(super) struct VerifiedReceipt {
+    pub receipt: Receipt,
+    pub entry: Entry,
+    body_status: BodyStatus,
+    is_superseded: bool,
+}
+
 /// Checks a receipt offline and prints what it proves.
 pub fn run_verify(arguments: &VerifyArguments, output: Output) -> Result<()> {
-    let (receipt, entry, body_status) = verify_receipt_file(
+    let VerifiedReceipt { receipt, entry, body_status, is_superseded } = verify_receipt_file(
         &arguments.genesis_path,
         &arguments.chain_paths,
         &arguments.receipt_path,
     )?;
     ensure!(
+        !is_superseded || arguments.allows_superseded,
+        "{}; get a new receipt with GET /v1/proofs/inclusion?position={}, or pass --allow-superseded",
+        ReceiptError::Superseded(entry.position),
+        entry.position
+    );
+    ensure!(
         body_status != BodyStatus::Withheld || arguments.allows_withheld,
         "{}; get the receipt from another server, or pass a newer --configurations or --allow-withheld",
         ReceiptError::Withheld(entry.position)
     );
-    let result =
-        serde_json::json!({ "is_valid": true, "entry": receipt.entry, "body_status": body_status });
+    let result = serde_json::json!({
+        "is_valid": !is_superseded, "is_superseded": is_superseded,
+        "entry": receipt.entry, "body_status": body_status,
+    });
+    let summary = if is_superseded { "Signed, but not proven to be in the log" } else { "Valid" };
     let order = receipt.order.filter(|_| body_status == BodyStatus::Erased);
     let suffix =
         order.map(|it| format!(", body erased by the order at position {}", it.entry.position));
     output.print_result(
         &result,
-        format!("Valid: {}{}", describe_entry(&entry), suffix.unwrap_or_default()),
+        format!("{summary}: {}{}", describe_entry(&entry), suffix.unwrap_or_default()),
     )
 }
 
@@ -66,16 +86,17 @@ pub(super) fn verify_receipt_file(
     genesis_path: &Path,
     chain_paths: &[PathBuf],
     receipt_path: &Path,
-) -> Result<(Receipt, Entry, BodyStatus)> {
+) -> Result<VerifiedReceipt> {
     let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
     for path in chain_paths {
         parse_saved_output(path, "chain of configurations", |text| extend_chain(&verifier, text))?;
     }
     parse_saved_output(receipt_path, "receipt", |text| {
         let receipt = parse_receipt(text)?;
-        let entry = verifier.verify_receipt_with_stubs(&receipt)?;
+        let entry = verifier.verify_receipt_signatures(&receipt)?;
         let body_status = verifier.get_body_policy().classify_body(&entry);
-        anyhow::Ok((receipt, entry, body_status))
+        let is_superseded = verifier.get_chain().is_superseded(&receipt.certificate);
+        anyhow::Ok(VerifiedReceipt { receipt, entry, body_status, is_superseded })
     })
 }
 

@@ -6,7 +6,7 @@ use crate::support::command::run_rampart;
 use crate::support::mirror::TestMirror;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 use rampart_client::{ClientError, ErrorCause, MessageStream, ServerClient, StreamMessage};
-use rampart_types::api::{EntryPage, JsonEntry, ReceiptError};
+use rampart_types::api::{EntryPage, ErrorCode, JsonEntry, ReceiptError};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
     BodyStatus, Entry, EntryContent, Event, EventKind, Nonce, Position, Verdict, encode,
@@ -225,7 +225,10 @@ async fn a_liar_cannot_pass_off_a_withheld_body_as_a_final_stub() {
             Err(ClientError::Server { cause: ErrorCause::InvalidProof(error), .. }) => {
                 assert_eq!(*error, ReceiptError::Withheld(Position(2)))
             }
-            result => assert!(cause != "is withheld" && matches!(result, Ok(None)), "{result:?}"),
+            result => {
+                assert_ne!(cause, "is withheld", "{result:?}");
+                assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::Unavailable));
+            }
         }
     }
 }

@@ -239,7 +239,7 @@ impl TestFederation {
         }
         let mut committees = BTreeSet::new();
         for (_, receipt) in receipts {
-            let entry = client.get_verifier().verify_receipt(receipt).unwrap();
+            let entry = client.get_verifier().verify_receipt_signatures(receipt).unwrap();
             assert_eq!(entries.get(&entry.get_id()), Some(&entry));
             committees.insert(receipt.certificate.checkpoint.committee_digest);
         }

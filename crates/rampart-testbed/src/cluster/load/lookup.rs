@@ -25,7 +25,7 @@ async fn find_differences(session: &Session, server: ServerIndex) -> Result<Diff
             Some(EventStatus::Saved(receipt)) => {
                 // One proof for each server keeps the check quick on 1,000 servers.
                 let is_proven = index > 0
-                    || session.certificates.verifier.verify_receipt_with_stubs(&receipt).is_ok();
+                    || session.certificates.verifier.verify_receipt_signatures(&receipt).is_ok();
                 let served_entry = receipt.entry.to_entry_or_stub(&session.get_federation().id);
                 let is_equal = served_entry.is_ok_and(|it| is_same_entry(&it, entry));
                 differences.altered_count += u64::from(!is_proven || !is_equal);

@@ -118,7 +118,7 @@ impl PublicClients {
         else {
             anyhow::bail!("saved event {id} has no receipt");
         };
-        let served_entry = session.certificates.verifier.verify_receipt_with_stubs(&receipt)?;
+        let served_entry = session.certificates.verifier.verify_receipt_signatures(&receipt)?;
         ensure!(
             super::lookup::is_same_entry(&served_entry, entry),
             "the receipts of event {id} differ"

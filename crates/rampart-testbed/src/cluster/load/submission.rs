@@ -175,7 +175,7 @@ impl Submission<'_> {
     }
 
     fn handle_receipt(&self, server: ServerIndex, receipt: &Receipt) -> anyhow::Result<()> {
-        let entry = self.session.certificates.verifier.verify_receipt_with_stubs(receipt)?;
+        let entry = self.session.certificates.verifier.verify_receipt_signatures(receipt)?;
         anyhow::ensure!(entry.get_id() == self.events[0].event.get_id(), "it is for another event");
         self.session.receipt_writer.iter().for_each(|writer| writer.append_receipt(receipt));
         self.record_receipts(server, &receipt.certificate.checkpoint, [(0, &entry)]);

@@ -1,0 +1,195 @@
+//! Omitted matches, pruned events and the stubs of erasure orders.
+
+use crate::log_server::{Branch, LogServer, build_error, build_json};
+use rampart_client::{ClientError, EntryQuery, SubmitOutcome};
+use rampart_types::api::*;
+use rampart_types::*;
+use serde_json::json;
+
+fn build_query(kind: EntryKind, order: Order) -> EntryQuery {
+    let filter = EntryFilter { kind: Some(kind), ..EntryFilter::default() };
+    EntryQuery { filter, order, ..EntryQuery::default() }
+}
+
+#[tokio::test]
+async fn a_filtered_read_reports_a_rollback_of_the_log_that_it_continues() {
+    let founders = Branch::new(Parameters::default());
+    let old = founders.clone().add_posts("old", 3);
+    let query = build_query(EntryKind::Post, Order::Ascending);
+    let first =
+        old.connect(&[&LogServer::start(&old, 0, None)]).fetch_entries(&query).await.unwrap();
+    let query = EntryQuery { from: Some(first.next), cursor: first.cursor, ..query };
+    let continue_read = async |branch: Branch| {
+        branch.connect(&[&LogServer::start(&branch, 0, None)]).fetch_entries(&query).await
+    };
+    for post_count in [1, 3, 5] {
+        let result =
+            continue_read(founders.clone().start_epoch(1).add_posts("new", post_count)).await;
+        assert!(matches!(result, Err(ClientError::RolledBack(_))), "{result:?}");
+    }
+    let matches = continue_read(old.start_epoch(1).add_posts("new", 2)).await.unwrap();
+    assert_eq!((matches.entries.len(), matches.cursor.unwrap().get_epoch()), (2, Epoch(1)));
+}
+
+#[tokio::test]
+async fn one_server_cannot_omit_a_match_even_if_no_other_answers_the_filter() {
+    let mut branch = Branch::new(Parameters::default());
+    let old = branch.clone();
+    branch.log.append_event(EventKind::Moderation, b"ban", Verdict::Accepted);
+    let branch = branch.add_posts("later", 1);
+    let omitting = LogServer::start_with(&branch, |branch, request| {
+        branch.build_reply(&request.replace("kind=moderation", "kind=vote"), None)
+    });
+    let pruning =
+        LogServer::start_with(&branch, |branch, request| match request.contains("kind=") {
+            true => build_error(ErrorCode::HistoryPruned, 5),
+            false => branch.build_reply(request, None),
+        });
+    let (replaying, honest) =
+        (LogServer::start(&old, 0, None), LogServer::start(&branch, 50, None));
+    for servers in [[&omitting, &honest], [&omitting, &pruning], [&replaying, &honest]] {
+        for order in [Order::Ascending, Order::Descending] {
+            let query = build_query(EntryKind::Moderation, order);
+            let matches = branch.connect(&servers).fetch_entries(&query).await.unwrap();
+            assert_eq!(
+                (&matches.entries[..], matches.is_complete),
+                (&branch.log.entries[3..4], true)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_filtered_read_takes_each_body_from_the_server_that_has_it() {
+    let branch = Branch::new(Parameters::default());
+    let servers = [0, 2].map(|index| {
+        let mut branch = branch.clone();
+        branch.log.entries[index].remove_body();
+        LogServer::start(&branch, 0, None)
+    });
+    let query = build_query(EntryKind::Post, Order::Ascending);
+    let matches = branch.connect(&servers.each_ref()).fetch_entries(&query).await.unwrap();
+    assert_eq!(matches.entries, branch.log.entries);
+}
+
+fn start_pruning_server(branch: &Branch) -> LogServer {
+    LogServer::start_with(branch, |branch, request| match request {
+        _ if request.starts_with("POST") => build_error(ErrorCode::HistoryPruned, 9),
+        _ if request.contains("/v1/events/") => build_error(ErrorCode::NotFound, 9),
+        _ => branch.build_reply(request, None),
+    })
+}
+
+#[tokio::test]
+async fn an_event_is_absent_only_on_the_word_of_enough_servers_with_the_whole_log() {
+    let branch = Branch::new(Parameters::default());
+    let (id, unknown_id) = (branch.get_last_event().get_id(), EventId([1; 32]));
+    let pruning = [(); 2].map(|()| start_pruning_server(&branch));
+    let archives = [0, 0].map(|delay_ms| LogServer::start(&branch, delay_ms, None));
+    let client = branch.connect(&[&pruning[0], &pruning[1], &archives[0], &archives[1]]);
+    assert_eq!(client.fetch_event(&id).await.unwrap(), Some(branch.log.build_receipt(3)));
+    assert_eq!(client.fetch_event(&unknown_id).await.unwrap(), None);
+
+    let liar = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::NotFound, 1));
+    let failing = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::StorageError, 1));
+    for (servers, expected_code) in [
+        (pruning.each_ref(), ErrorCode::HistoryPruned),
+        ([&liar, &pruning[0]], ErrorCode::HistoryPruned),
+        ([&liar, &failing], ErrorCode::Unavailable),
+    ] {
+        let error = branch.connect(&servers).fetch_event(&id).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(expected_code), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn the_retry_of_a_pruned_event_finds_its_outcome_in_the_log() {
+    let mut branch = Branch::new(Parameters { replay_window: 8, ..Parameters::default() });
+    let federation = branch.log.federation.clone();
+    let sign_event = |nonce| {
+        let account = crate::log::get_account();
+        account
+            .sign_event(&federation.id, EventKind::Post, Position(10), Nonce([nonce; 8]), b"old")
+            .unwrap()
+    };
+    branch = branch.add_posts("later", 9);
+    // The events are in either half of their window, and the server has erased one body.
+    for (nonce, index) in [(0, 3), (1, 8)] {
+        let (event, verdict) = (sign_event(nonce), Verdict::Accepted);
+        branch.log.entries[index].content = EntryContent::Event { event, verdict };
+    }
+    let entries = branch.log.entries.clone();
+    branch.log.entries[8].remove_body();
+    let client = branch.connect(&[&start_pruning_server(&branch)]);
+    let outcomes = client.submit_bulk(&[0, 1, 2].map(sign_event)).await;
+    let [SubmitOutcome::Saved(first), SubmitOutcome::Saved(second), SubmitOutcome::Expired] =
+        &outcomes[..]
+    else {
+        panic!("{outcomes:?}")
+    };
+    let verifier = ReceiptVerifier::new(federation).unwrap();
+    let verified = [first, second].map(|it| verifier.verify_receipt(&it.build_receipt()).unwrap());
+    assert_eq!(verified, [entries[3].clone(), entries[8].clone()]);
+}
+
+/// Returns a log whose position 4 has an order with `verdict` for position 3.
+fn build_ordered_branch(verdict: Verdict) -> Branch {
+    let mut branch = Branch::new(Parameters::default());
+    let targets = Vec::from_iter(ErasureTarget::from_entry(&branch.log.entries[2]));
+    let record =
+        if verdict == Verdict::Enacted { Record::Enact(targets) } else { Record::Order(targets) };
+    branch.log.append_event(EventKind::Control, &encode(&record), verdict);
+    branch
+}
+
+/// Starts a server that answers a lookup with the stub of position 3 and its order.
+fn start_stub_server(branch: &Branch) -> LogServer {
+    let Receipt { entry, proof, .. } = branch.log.build_receipt(4);
+    let (stub, order) = (branch.log.entries[2].to_stub(), Some(OrderProof { entry, proof }.into()));
+    let receipt = Receipt { entry: (&stub).into(), order, ..branch.log.build_receipt(3) };
+    LogServer::start_with(branch, move |branch, request| match request.contains("/v1/events/") {
+        true => build_json(&json!({ "receipt": receipt })),
+        false => branch.build_reply(request, Some(branch.log.list_events()[2].1)),
+    })
+}
+
+#[tokio::test]
+async fn a_cancelled_order_excuses_no_stub() {
+    let approved = build_ordered_branch(Verdict::Approved);
+    let cancelled = approved.clone().activate_change(|change| {
+        change.parameters.insert("erasure_policy.grace_days".into(), ParameterValue::Integer(90));
+    });
+    let (id, liar) = (approved.log.entries[2].get_id(), start_stub_server(&approved));
+    for (branch, has_body) in [(&approved, false), (&cancelled, true)] {
+        let client = branch.connect(&[&liar, &LogServer::start(branch, 50, None)]);
+        let receipt = client.fetch_event(&id).await.unwrap().unwrap();
+        assert_eq!(receipt.order.is_none(), has_body);
+    }
+}
+
+#[tokio::test]
+async fn the_receipt_of_an_erased_events_retry_verifies_offline() {
+    let branch = build_ordered_branch(Verdict::Enacted);
+    let (event, client) =
+        (branch.log.list_events()[2].1, branch.connect(&[&start_stub_server(&branch)]));
+    client.fetch_event(&event.get_id()).await.unwrap().unwrap();
+    let SubmitOutcome::Saved(saved) = client.submit(event).await else { panic!("not saved") };
+    let verifier = ReceiptVerifier::new(branch.log.federation.clone()).unwrap();
+    verifier.verify_receipt(&saved.build_receipt()).unwrap();
+}
+
+#[test]
+fn commands_report_invalid_input_as_such_and_not_as_a_refusal_or_an_outage() {
+    let mut branch = Branch::new(Parameters::default());
+    branch.log.entries[0].remove_body();
+    let (server, directory) = (LogServer::start(&branch, 0, None), tempfile::tempdir().unwrap());
+    let path = directory.path().join("receipt.json");
+    std::fs::write(&path, json!(branch.log.build_receipt(1)).to_string()).unwrap();
+    let run_command = |arguments: &[&str]| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_rampart"));
+        command.args(arguments).args(["--server", &server.url]).output().unwrap().status.code()
+    };
+    assert_eq!(run_command(&["submit", "--event", path.to_str().unwrap()]), Some(1));
+    let prefix = "78".repeat(MAX_BODY_PREFIX_BYTES + 1);
+    assert_eq!(run_command(&["tail", "--count", "0", "--body-prefix", &prefix]), Some(2));
+}
