@@ -1,4 +1,4 @@
--- Only `events` and `feed` are stored. The forum's rules are views, so erasing a body gives the same
+-- Only `events`, `orders` and `feed` are stored. The forum's rules are views, so erasing a body gives the same
 -- result as replaying a log that has only its stub.
 
 PRAGMA journal_mode = WAL;
@@ -25,6 +25,9 @@ CREATE INDEX IF NOT EXISTS events_by_account ON events (account, type);
 CREATE INDEX IF NOT EXISTS events_by_target ON events (community, type, target, account);
 CREATE INDEX IF NOT EXISTS latest_threads ON events (position) WHERE type = 'thread';
 CREATE INDEX IF NOT EXISTS latest_communities ON events (position) WHERE type = 'community';
+
+-- The entries that approve or enact the erasure of an event's body.
+CREATE TABLE IF NOT EXISTS orders (target_position INTEGER, target_id TEXT, position INTEGER, stage TEXT, PRIMARY KEY (target_position, target_id, position));
 
 -- An account's latest name and description.
 CREATE TEMP VIEW profiles AS

@@ -82,6 +82,26 @@ test("an erasure order removes bodies from the pages and files, and a replay giv
   assert.deepEqual(replay.readRows(SELECT_EVENTS), forum.readRows(SELECT_EVENTS));
 });
 
+test("a body leaves after all servers have erased it, and returns after its order is cancelled", TEST_OPTIONS, async (context) => {
+  const { cluster, client, moderator, community, target, threadPath } = await startCommunity(context);
+  const forum = await startForum(context, cluster, "forum.sqlite", ["--refresh-seconds", "0.2"]);
+  const saveReply = async (text: string) => String((await saveAction(client, moderator, { type: "reply", community, target, text })).position);
+  const [orderedPosition, erasedPosition] = [await saveReply("Ordered reply"), await saveReply("Private address")];
+  const hasText = async (text: string) => (await forum.fetchText(threadPath)).includes(text);
+  await waitUntil(() => hasText("Private address"));
+  const homes = [0, 1, 2, 3].map((index) => join(cluster.directory, `server-${index}`));
+  for (const url of cluster.urls) await waitUntil(async () => (await (await fetch(`${url}/v1/status`)).json()).committed_position >= Number(erasedPosition));
+
+  await runRampart("erasure", "approve", "--server", cluster.urls[0], "--key", cluster.policyKeyPath, "--position", orderedPosition);
+  await Promise.all(homes.map((home) => runRampart("erase", "--home", home, "--position", erasedPosition)));
+  await waitUntil(async () => !(await hasText("Private address")) && !(await hasText("Ordered reply")));
+  for (const suffix of ["", "-wal"]) assert.doesNotMatch(await readFile(forum.databasePath + suffix, "latin1"), /Private address/);
+
+  const { id } = JSON.parse(await runRampart("proposal", "create", "--home", homes[0], "--set", "erasure_policy.grace_days=8", "--json"));
+  for (const home of homes.slice(1, 3)) await runRampart("proposal", "vote", "--home", home, id, "yes");
+  await waitUntil(() => hasText("Ordered reply"));
+});
+
 test("a rollback rebuilds the database", TEST_OPTIONS, async (context) => {
   const { cluster, client, moderator, community, target, threadPath } = await startCommunity(context);
   const [forum, backup] = [await startForum(context, cluster), join(cluster.root, "backup")];

@@ -51,9 +51,9 @@ export async function saveAction(client: Client, account: Account, action: Actio
   return result.receipt.entry;
 }
 
-export async function startForum(context: TestContext, cluster: Cluster, databaseName = "forum.sqlite") {
+export async function startForum(context: TestContext, cluster: Cluster, databaseName = "forum.sqlite", extraOptions: string[] = []) {
   const databasePath = join(cluster.root, databaseName);
-  const options = ["--genesis", cluster.genesisPath, "--database", databasePath, "--port", "0"];
+  const options = ["--genesis", cluster.genesisPath, "--database", databasePath, "--port", "0", ...extraOptions];
   const child = spawn(process.execPath, [resolvePath("../src/main.js"), ...options, ...cluster.urls], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(child, "exit");
   const killProcess = () => (child.kill("SIGKILL"), exit);
