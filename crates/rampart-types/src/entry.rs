@@ -290,6 +290,18 @@ impl Entry {
         Self::decode_entries::<true>(federation_id, first_position, buffer)
     }
 
+    /// Returns the length of the entries or stubs of `positions`, with which `buffer` starts.
+    pub fn measure_entries(
+        positions: std::ops::RangeInclusive<Position>,
+        mut buffer: Bytes,
+    ) -> Result<usize, EntryError> {
+        let length = buffer.len();
+        for position in (positions.start().0..=positions.end().0).map(Position) {
+            Self::split_next::<true>(position, &mut buffer, Event::split_next)?;
+        }
+        Ok(length - buffer.len())
+    }
+
     fn decode_entries<const ALLOWS_STUBS: bool>(
         federation_id: &FederationId,
         first_position: Position,

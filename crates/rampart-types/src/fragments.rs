@@ -149,6 +149,20 @@ impl FragmentSet {
         stripe_length: usize,
         fragment_root: &Digest,
     ) -> Option<VerifiedFragments> {
+        self.compute_nodes(stripe_length).filter(|it| it.get_root() == *fragment_root)
+    }
+
+    /// Returns the fragments under the root and the padded stripe length that they imply, if that length
+    /// fits a stripe of `max_stripe_length`. The caller must verify the decoded stripe.
+    pub fn assume_root(&self, max_stripe_length: usize) -> Option<VerifiedFragments> {
+        let byte_count =
+            self.bytes.len().checked_sub(Self::compute_proof_length(&self.indexes)?)?;
+        let length = byte_count.checked_div(self.indexes.len())?;
+        (length <= compute_fragment_length(max_stripe_length))
+            .then(|| self.compute_nodes(length * DECODING_FRAGMENT_COUNT))?
+    }
+
+    fn compute_nodes(&self, stripe_length: usize) -> Option<VerifiedFragments> {
         let length = compute_fragment_length(stripe_length);
         let proof_length = Self::compute_proof_length(&self.indexes)?;
         let (fragments, proof) = self.bytes.split_at_checked(self.indexes.len() * length)?;
@@ -171,15 +185,21 @@ impl FragmentSet {
         }
         let fragments =
             self.indexes.iter().copied().zip(fragments.chunks(length).map(<[u8]>::to_vec));
-        (nodes[&1] == *fragment_root).then(|| VerifiedFragments {
-            fragments: fragments.collect(),
-            nodes,
-            stripe_length,
-        })
+        Some(VerifiedFragments { fragments: fragments.collect(), nodes, stripe_length })
     }
 }
 
 impl VerifiedFragments {
+    /// Returns the fragment root.
+    pub fn get_root(&self) -> Digest {
+        self.nodes[&1]
+    }
+
+    /// Returns the length of the result of [`Self::decode_stripe`].
+    pub fn get_stripe_length(&self) -> usize {
+        self.stripe_length
+    }
+
     /// Iterates over the fragment indexes in ascending order.
     pub fn iter_indexes(&self) -> impl ExactSizeIterator<Item = u16> {
         self.fragments.keys().copied()

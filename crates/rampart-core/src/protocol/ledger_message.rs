@@ -56,6 +56,11 @@ pub struct FragmentRequest {
     pub selection: FragmentSelection,
 }
 
+impl FragmentRequest {
+    /// A `generation` that selects any stored one in which the stripe differs from the certified one.
+    pub const OTHER_GENERATION: Position = Position(u64::MAX);
+}
+
 /// Answers a [`FragmentRequest`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FragmentReply {

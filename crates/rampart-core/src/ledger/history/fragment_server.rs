@@ -1,7 +1,7 @@
 //! Answers requests for fragments in jobs, because a shard store may block for long. The peers share
 //! `history_bytes_per_second` equally (H4, H5).
 
-use super::stripe::{SealedStripe, StripeDescriptor, read_own_fragments};
+use super::stripe::{SealedStripe, StripeDescriptor, read_other_encoding, read_own_fragments};
 use super::{Scope, Step, StripeFetcher, start_job};
 use crate::Timestamp;
 use crate::ledger::LedgerConfig;
@@ -143,7 +143,8 @@ fn read_fragments(
     max_reply_bytes: usize,
 ) -> io::Result<Outcome> {
     let seal = stores.log.find_seal(request.position);
-    let seal = seal.filter(|it| it.generation == request.generation);
+    let is_other = request.generation == FragmentRequest::OTHER_GENERATION;
+    let seal = seal.filter(|it| is_other || it.generation == request.generation);
     let stored = seal.map(|it| stores.shards.read_sealed_table(&it)).transpose()?.flatten();
     let Some(stored) = stored else { return Ok(Outcome::build_unknown()) };
     let descriptor = StripeDescriptor::new(&stored, request.position);
@@ -156,6 +157,7 @@ fn read_fragments(
     }
     let is_listed = !stores.shards.shards.has_unlisted_location();
     let own_fragments = match request.selection {
+        _ if is_other => read_other_encoding(stores, &stored, descriptor.row_index)?,
         FragmentSelection::Computed { .. } if member_indexes.is_empty() => None,
         FragmentSelection::Computed { .. } => return Ok(Outcome::NeedsStripe(stripe_length)),
         _ => read_own_fragments(stores, &stored, descriptor.row_index)?,
@@ -163,6 +165,7 @@ fn read_fragments(
     let Some(own_fragments) = own_fragments else {
         return Ok(if is_listed { Outcome::default() } else { Outcome::build_unknown() });
     };
+    let fragment_length = compute_fragment_length(own_fragments.get_stripe_length());
     let read_bytes = max_reply_bytes.min(own_fragments.iter_indexes().len() * fragment_length);
     let FragmentSelection::Stored { first_index } = request.selection else {
         let fragments = own_fragments.select_fragments(|it| member_indexes.contains(&it));
@@ -254,7 +257,8 @@ fn compute_fragments(
     let fits_reply = |it: &SealedStripe| {
         (1..=MAX_CHUNK_BYTES).contains(&(indexes.len() * compute_fragment_length(it.bytes.len())))
     };
-    match stripe.filter(|it| it.seal.generation == request.generation && fits_reply(it)) {
+    let stripe = stripe.filter(|it| it.is_canonical && it.seal.generation == request.generation);
+    match stripe.filter(|it| fits_reply(it)) {
         Some(it) => Outcome::Fragments {
             fragments: encode_stripe(&it.bytes, indexes).1,
             has_more: false,

@@ -116,7 +116,13 @@ impl History {
             missing_shard_count: self.repair.count_missing_shards(),
             unchecked_shard_count: (log.control.get_state())
                 .map_or(0, |state| self.repair.count_unchecked_shards(state)),
-            shard_error: self.repair.error.clone(),
+            shard_error: (self.fetcher.find_void_stripe())
+                .map(|position| {
+                    format!(
+                        "a resume has voided an erasure order for the stripe at position {position}; repeat that order"
+                    )
+                })
+                .or_else(|| self.repair.error.clone()),
             ..self.pruner.get_status()
         }
     }
@@ -141,7 +147,9 @@ impl History {
     /// entries that H7 requires for the active assignment.
     pub fn has_verified_history(&self, log: &Log) -> bool {
         let Some(stores) = &self.stores else { return true };
-        self.build_goal(log).is_some_and(|goal| self.repair.has_verified_history(stores, &goal))
+        // No repair copies the shards of a void order, so their holders must stay.
+        self.fetcher.find_void_stripe().is_none()
+            && self.build_goal(log).is_some_and(|it| self.repair.has_verified_history(stores, &it))
     }
 
     fn build_goal(&self, log: &Log) -> Option<Goal> {

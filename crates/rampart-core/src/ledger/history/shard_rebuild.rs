@@ -138,6 +138,7 @@ impl ShardRebuild {
             return Ok(RebuildProgress::Unfinished(self));
         }
         if self.lost_position.is_none() || self.has_new_stripe || self.old_shard.is_none() {
+            stores.shards.record_generation(&self.stored, policy)?;
             self.writer.commit_shard()?;
         }
         Ok(self.lost_position.map_or(RebuildProgress::Complete, RebuildProgress::LostStripe))

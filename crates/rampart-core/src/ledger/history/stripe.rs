@@ -6,7 +6,7 @@ use crate::ledger::sealing::{HistoryStores, StoredTable, encode_canonical_entry}
 use bytes::Bytes;
 use rampart_types::fragments::{VerifiedFragments, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{BodyPolicy, Digest, Entry, Position, Seal, StripeRow};
+use rampart_types::{BodyPolicy, Digest, Entry, MAX_BODY_BYTES, Position, Seal, StripeRow};
 use std::{fmt, ops::RangeInclusive};
 
 /// The entries of a stripe, which have its sealed subtree root. They may have bodies that this
@@ -65,6 +65,12 @@ impl StripeDescriptor {
 
     pub fn get_last_position(&self) -> Position {
         self.get_first_position() + (self.entry_count - 1)
+    }
+
+    /// Returns a bound on the length of the stripe in any generation.
+    pub fn get_max_length(&self) -> usize {
+        // A stub is longer than an entry with a short body.
+        self.row.byte_count as usize + self.entry_count as usize * MAX_BODY_BYTES
     }
 
     /// Returns the unverified encoding of the stripe in the segment's file, which need not be part of the log.
@@ -129,12 +135,26 @@ pub(super) fn merge_fragments(known: &mut Option<VerifiedFragments>, fragments: 
     }
 }
 
-/// Returns the stored fragments of a stripe, or `None` if they are missing or corrupt.
+/// Returns the stored fragments of a stripe, from any generation in which it is the same, or `None`
+/// if they are missing or corrupt.
 pub(super) fn read_own_fragments(
     stores: &HistoryStores,
     stored: &StoredTable,
     row_index: usize,
 ) -> std::io::Result<Option<VerifiedFragments>> {
-    let Some(shard) = stores.shards.open_shard(stored)? else { return Ok(None) };
-    Ok(shard.read_stripes(row_index..row_index + 1)?.pop().flatten())
+    if let Some(shard) = stores.shards.open_shard(stored)?
+        && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
+    {
+        return Ok(Some(fragments));
+    }
+    stores.shards.read_other_generation(stored, row_index, |it| *it == stored.table.rows[row_index])
+}
+
+/// Returns the stored fragments of a stripe from a generation in which it has other stubs.
+pub(super) fn read_other_encoding(
+    stores: &HistoryStores,
+    stored: &StoredTable,
+    row_index: usize,
+) -> std::io::Result<Option<VerifiedFragments>> {
+    stores.shards.read_other_generation(stored, row_index, |it| *it != stored.table.rows[row_index])
 }

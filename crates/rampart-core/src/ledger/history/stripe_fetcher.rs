@@ -1,7 +1,9 @@
 //! Gets a sealed stripe from this disk, from one peer that stores its entries, or from the fragments
 //! of many (H4).
 
-use super::stripe::{SealedStripe, read_own_fragments};
+mod other_encodings;
+
+use super::stripe::{SealedStripe, read_other_encoding, read_own_fragments};
 use super::stripe_assembly::{Contribution, StripeAssembly};
 use super::{Scope, Step, start_job};
 use crate::ledger::LedgerConfig;
@@ -16,7 +18,8 @@ use crate::protocol::{
     MIN_FULL_REPLY_BYTES,
 };
 use crate::{Context, Timestamp};
-use rampart_types::fragments::VerifiedFragments;
+use other_encodings::OtherEncodings;
+use rampart_types::fragments::{FragmentSet, VerifiedFragments};
 use rampart_types::{
     DECODING_FRAGMENT_COUNT, Entry, FederationId, MemberId, Position, Seal, ServerIndex, ServerSet,
 };
@@ -46,6 +49,8 @@ pub(in crate::ledger) struct OwnReadStep {
     seal: Seal,
     position: Position,
     result: OwnRead,
+    /// The fragments of another encoding, if the shard lacks those of the certified one.
+    other_set: Option<FragmentSet>,
 }
 
 /// The download of a whole stripe from one peer.
@@ -55,7 +60,8 @@ struct EntryDownload {
     entries: Vec<Entry>,
 }
 
-/// Asks the peers in passes. A member's pass starts with at most one download of entries.
+/// Asks the peers in passes. A member's pass starts with at most one download of entries, and ends
+/// with requests for other encodings.
 struct Fetch {
     seal: Seal,
     /// Whether the current poll has requested the stripe.
@@ -63,6 +69,10 @@ struct Fetch {
     /// `None` while a job has it.
     assembly: Option<Box<StripeAssembly>>,
     contributions: Vec<(ServerIndex, Contribution)>,
+    /// The job of `assembly` takes it, and leaves an empty one for the sets that arrive meanwhile.
+    other_encodings: Box<OtherEncodings>,
+    /// Whether the pass has found too few fragments of the certified generation.
+    has_requested_other_encodings: bool,
     own_read: OwnRead,
     /// Until then the peers are not asked while `own_read` is unfinished.
     own_read_deadline: Option<Timestamp>,
@@ -89,6 +99,7 @@ struct Fetch {
 pub(in crate::ledger) struct FetchStep {
     position: Position,
     assembly: Box<StripeAssembly>,
+    other_encodings: Box<OtherEncodings>,
 }
 
 /// What the fetches have learned about the peers.
@@ -113,6 +124,8 @@ pub(in crate::ledger) struct StripeFetcher {
     fetches: BTreeMap<Position, Fetch>,
     own_read_count: usize,
     hints: PeerHints,
+    /// The stripes that only a void generation has decoded, by first position, with their certified seals.
+    void_stripes: BTreeMap<Position, Seal>,
 }
 
 impl StripeFetcher {
@@ -130,6 +143,7 @@ impl StripeFetcher {
             fetches: BTreeMap::new(),
             own_read_count: 0,
             hints: PeerHints::default(),
+            void_stripes: BTreeMap::new(),
         }
     }
 
@@ -146,8 +160,15 @@ impl StripeFetcher {
         fetch.result.clone().filter(|it| it.seal == seal)
     }
 
-    /// Returns whether the requested stripe that starts at `position` could not be decoded even if
-    /// every member or leaving server that has not answered had its shard.
+    /// Returns the first position of a stripe that only the shards of a void order have (N5).
+    pub(super) fn find_void_stripe(&self) -> Option<Position> {
+        let log = &self.stores.as_ref()?.log;
+        let mut stripes = self.void_stripes.iter();
+        stripes.find(|(position, seal)| log.find_seal(**position) == Some(**seal)).map(|it| *it.0)
+    }
+
+    /// Returns whether the canonical form of the requested stripe that starts at `position` could not be
+    /// decoded even if every member or leaving server that has not answered had its shard.
     pub fn is_stripe_lost(&self, position: Position) -> bool {
         self.fetches.get(&position).is_some_and(|it| it.is_lost)
     }
@@ -202,11 +223,12 @@ impl StripeFetcher {
         }
         fetch.requests.remove(&sender);
         self.hints.first_positions.insert(sender, first_position);
-        fetch.exhausted_peers |= ServerSet::from_iter((!has_more).then_some(sender));
+        let is_other = request.generation == FragmentRequest::OTHER_GENERATION;
+        fetch.exhausted_peers |= ServerSet::from_iter((!has_more && !is_other).then_some(sender));
         let has_entries = first_position <= request.position;
         fetch.entry_holders |= ServerSet::from_iter(has_entries.then_some(sender));
         let Some(&last_index) = fragments.get_indexes().last() else {
-            self.hints.failed_peers.insert(sender);
+            self.hints.failed_peers |= ServerSet::from_iter((!is_other).then_some(sender));
             return;
         };
         self.hints.failed_peers.remove(sender);
@@ -221,12 +243,15 @@ impl StripeFetcher {
             let request = FragmentRequest { selection, ..request };
             fetch.send_request(sender, request, self.request_timeout, effects);
         }
-        fetch.contributions.push((sender, Contribution::Fragments(fragments)));
+        match is_other {
+            true => fetch.other_encodings.received_sets.push((sender, fragments)),
+            false => fetch.contributions.push((sender, Contribution::Fragments(fragments))),
+        }
     }
 
     pub(super) fn handle_step(
         &mut self,
-        FetchStep { position, mut assembly }: FetchStep,
+        FetchStep { position, mut assembly, mut other_encodings }: FetchStep,
         joining: &mut Joining,
         sources: &mut Sources,
         effects: &mut Effects,
@@ -240,14 +265,18 @@ impl StripeFetcher {
             fetch.end_pass(self.request_timeout, effects.now);
         } else if assembly.is_complete() {
             fetch.result = assembly.stripe.clone();
+            self.void_stripes.remove(&position);
         }
-        fetch.assembly = Some(assembly);
+        other_encodings.received_sets.append(&mut fetch.other_encodings.received_sets);
+        (fetch.assembly, fetch.other_encodings) = (Some(assembly), other_encodings);
     }
 
-    pub(super) fn handle_own_read(&mut self, OwnReadStep { seal, position, result }: OwnReadStep) {
+    pub(super) fn handle_own_read(&mut self, step: OwnReadStep) {
+        let OwnReadStep { seal, position, result, other_set } = step;
         self.own_read_count -= 1;
         if let Some(fetch) = self.fetches.get_mut(&position).filter(|it| it.seal == seal) {
             fetch.own_read = result;
+            fetch.other_encodings.received_sets.extend(other_set.map(|it| (ServerIndex::NONE, it)));
         }
     }
 
@@ -260,15 +289,20 @@ impl StripeFetcher {
             let seal = fetch.seal;
             start_job(scope.stores, scope.effects, move |_, stores| {
                 let is_listed = !stores.shards.shards.has_unlisted_location();
+                let mut other_set = None;
                 let fragments = stores.shards.read_sealed_table(&seal).and_then(|stored| {
-                    stored
-                        .map(|it| read_own_fragments(stores, &it, descriptor.row_index))
-                        .transpose()
+                    let Some(stored) = stored else { return Ok(None) };
+                    let fragments = read_own_fragments(stores, &stored, descriptor.row_index)?;
+                    if fragments.is_none() {
+                        let other = read_other_encoding(stores, &stored, descriptor.row_index)?;
+                        other_set = other.map(|it| it.select_fragments(|_| true));
+                    }
+                    Ok(Some(fragments))
                 });
                 let fragments = ignore_read_error(fragments.map_err(Into::into)).flatten();
                 let fragments = fragments.filter(|it| it.is_some() || is_listed);
                 let result = fragments.map_or(OwnRead::Failed, OwnRead::Complete);
-                Step::OwnRead(OwnReadStep { seal, position, result })
+                Step::OwnRead(OwnReadStep { seal, position, result, other_set })
             });
         }
         let deadline = scope.effects.now + self.request_timeout / OWN_READ_TIMEOUT_DIVISOR;
@@ -313,8 +347,21 @@ impl StripeFetcher {
             fetch.result = assembly.stripe.clone();
             return scope.effects.schedule_poll(scope.effects.now);
         }
+        if fetch.has_requested_other_encodings
+            && let Some(stripe) = fetch.other_encodings.find_stripe(min_sender_count)
+        {
+            fetch.is_lost = !stripe.is_canonical;
+            match stripe.is_canonical {
+                true => self.void_stripes.remove(&position),
+                false => self.void_stripes.insert(position, fetch.seal),
+            };
+            fetch.result = Some(stripe);
+            return scope.effects.schedule_poll(scope.effects.now);
+        }
         if !self.download_entries(position, fetch, scope)
-            && (self.is_mirror || !self.request_fragments(position, fetch, missing_count, scope))
+            && (self.is_mirror
+                || !(self.request_fragments(position, fetch, missing_count, scope)
+                    || self.request_other_encodings(position, fetch, scope)))
         {
             fetch.is_lost = matches!(fetch.own_read, OwnRead::Complete(_))
                 && count_silent_fragments(fetch.exhausted_peers, scope) < missing_count
@@ -405,6 +452,27 @@ impl StripeFetcher {
         }
         count_due(fetch) > 0
     }
+
+    /// Asks the peers that have sent all their certified fragments, once a pass. Returns whether it has.
+    fn request_other_encodings(
+        &self,
+        position: Position,
+        fetch: &mut Fetch,
+        scope: &mut Scope,
+    ) -> bool {
+        if std::mem::replace(&mut fetch.has_requested_other_encodings, true) {
+            return false;
+        }
+        let selection = FragmentSelection::Stored { first_index: 0 };
+        let request =
+            FragmentRequest { position, generation: FragmentRequest::OTHER_GENERATION, selection };
+        for peer in (fetch.exhausted_peers & scope.sources.get_reachable()).iter() {
+            fetch.send_request(peer, request, self.request_timeout, scope.effects);
+        }
+        // The own fragments may suffice.
+        scope.effects.schedule_poll(scope.effects.now);
+        true
+    }
 }
 
 /// Returns the number of fragment indexes that the retained assignments give to other servers than
@@ -428,6 +496,8 @@ impl Fetch {
             is_needed: true,
             assembly: Some(Box::default()),
             contributions: Vec::new(),
+            other_encodings: Box::default(),
+            has_requested_other_encodings: false,
             own_read: OwnRead::Due,
             own_read_deadline: None,
             result: None,
@@ -448,6 +518,7 @@ impl Fetch {
     fn end_pass(&mut self, request_timeout: Duration, now: Timestamp) {
         self.next_pass_at = Some(now + self.backoff.take_delay(request_timeout / 4));
         (self.asked_peers, self.has_requested_entries) = (ServerSet::EMPTY, false);
+        self.has_requested_other_encodings = false;
     }
 
     fn send_request(
@@ -477,10 +548,13 @@ impl Fetch {
         if is_new_pass && matches!(self.own_read, OwnRead::Failed) {
             self.own_read = OwnRead::Due;
         }
-        let has_work = is_new_pass || own_fragments.is_some() || !self.contributions.is_empty();
+        let has_sets =
+            !self.contributions.is_empty() || !self.other_encodings.received_sets.is_empty();
+        let has_work = is_new_pass || own_fragments.is_some() || has_sets;
         let Some(mut assembly) = self.assembly.take_if(|_| has_work) else { return false };
         let (seal, contributions) = (self.seal, std::mem::take(&mut self.contributions));
         let state = scope.goal.control_state.clone();
+        let mut other_encodings = std::mem::take(&mut self.other_encodings);
         start_job(scope.stores, scope.effects, move |context, stores| {
             let policy = state.get_body_policy();
             if is_new_pass {
@@ -488,7 +562,11 @@ impl Fetch {
             }
             own_fragments.into_iter().for_each(|it| assembly.add_own_fragments(it));
             assembly.add_contributions(context, &policy, contributions);
-            Step::Fetch(FetchStep { position, assembly })
+            match &assembly.descriptor {
+                Some(it) => other_encodings.add_received_sets((context, &policy), it),
+                None => other_encodings.received_sets.clear(),
+            }
+            Step::Fetch(FetchStep { position, assembly, other_encodings })
         });
         true
     }

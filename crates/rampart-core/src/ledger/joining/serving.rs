@@ -25,14 +25,14 @@ pub(in crate::ledger) fn read_history_reply(
             .map(|bytes| LedgerMessage::SnapshotChunk { digest, bytes: Payload(bytes.into()) }),
         DataRequest::StripeTable { segment_index, generation } => {
             // A table without its certified seal may be of a voided branch.
-            let stored = stores.shards.read_table(segment_index, generation)?;
-            stored.filter(|it| stores.log.find_seal(it.seal.first_position) == Some(it.seal)).map(
-                |it| LedgerMessage::StripeTable {
-                    segment_index,
-                    generation,
-                    table: Payload(encode(&it.table).into()),
-                },
-            )
+            let stored = stores.shards.find_table((segment_index, generation), |seal| {
+                stores.log.find_seal(seal.first_position) == Some(*seal)
+            })?;
+            stored.map(|it| LedgerMessage::StripeTable {
+                segment_index,
+                generation,
+                table: Payload(encode(&it.table).into()),
+            })
         }
         _ => None,
     })

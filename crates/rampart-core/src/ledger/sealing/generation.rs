@@ -143,6 +143,7 @@ impl GenerationBuilder {
         if certified.is_some_and(|it| it.generation == seal.generation && it != seal) {
             return Err(SealingError::Mismatch(seal.segment_index));
         }
+        stores.shards.record_generation(&self.stored, &self.policy)?;
         self.shard.commit_shard()?;
         Ok(stores.shards.write_table(&self.stored)?)
     }

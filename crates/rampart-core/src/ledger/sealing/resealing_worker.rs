@@ -3,7 +3,7 @@
 use super::generation::GenerationBuilder;
 use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
 use super::{HistoryStores, StoredTable};
-use rampart_types::{ConfigurationNumber, Entry, FederationId, Position, Seal};
+use rampart_types::{BodyPolicy, ConfigurationNumber, Entry, FederationId, Position, Seal};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
@@ -16,6 +16,8 @@ struct Task {
     is_vote_open: bool,
     table_generations: BTreeSet<Position>,
     shard_generations: BTreeSet<Position>,
+    /// The generations of orders that a resume has voided, and that `seal` has replaced since.
+    void_generations: BTreeSet<Position>,
     has_started_builder: bool,
 }
 
@@ -53,7 +55,15 @@ impl Task {
     /// Iterates over the stored generations that a certified seal has replaced.
     fn iter_replaced_generations(&self) -> impl Iterator<Item = Position> {
         let generations = self.table_generations.union(&self.shard_generations).copied();
-        generations.filter(|generation| self.is_sealed && *generation < self.seal.generation)
+        generations.filter(|it| {
+            self.is_sealed && (*it < self.seal.generation || self.void_generations.contains(it))
+        })
+    }
+
+    /// Returns whether `generation` is 0, or the position of an order of `policy` for this segment.
+    fn is_enacted(&self, generation: Position, policy: &BodyPolicy) -> bool {
+        generation == Position(0)
+            || policy.enacted.iter_targets(self.get_positions()).any(|it| it.1 == generation)
     }
 }
 
@@ -137,14 +147,18 @@ impl ResealingWorker {
                     true => open_stripes.iter().any(|stripe| positions.contains(stripe)),
                     false => seals.find_generation(positions).is_some(),
                 };
-            let task = Task {
+            let mut task = Task {
                 seal,
                 is_sealed,
                 is_vote_open,
                 table_generations: tables.remove(&seal.segment_index).unwrap_or_default(),
                 shard_generations: stored_shards.remove(&seal.segment_index).unwrap_or_default(),
+                void_generations: BTreeSet::new(),
                 has_started_builder: false,
             };
+            if is_sealed && task.shard_generations.iter().any(|it| !task.is_enacted(*it, &policy)) {
+                task.void_generations = shards.list_replaced_generations(&seal)?;
+            }
             if is_vote_open || task.iter_replaced_generations().next().is_some() {
                 tasks.push_back(task);
             }
@@ -172,19 +186,26 @@ impl ResealingWorker {
         task: &Task,
         generation: Position,
     ) -> Result<Option<StoredTable>, SealingError> {
+        if task.is_sealed
+            && generation == task.seal.generation
+            && let Some(sealed) = self.stores.shards.read_sealed_table(&task.seal)?
+        {
+            return Ok(Some(sealed));
+        }
         let stored = self.stores.shards.read_table(task.seal.segment_index, generation)?;
         Ok(stored.filter(|it| it.seal.manifest_digest == task.seal.manifest_digest))
     }
 
-    /// Returns the newest table up to `generation` whose shard is complete, or else the oldest one
-    /// with a shard, or else the newest one.
+    /// Returns the newest table whose shard is complete, or else the oldest one
+    /// with a shard, or else the newest one. A void generation has the stubs of other orders.
     fn read_base_table(
         &self,
         task: &Task,
-        generation: Position,
+        policy: &BodyPolicy,
     ) -> Result<Option<StoredTable>, SealingError> {
-        let mut base_table = None;
-        for generation in task.table_generations.range(..=generation).rev() {
+        let (mut base_table, mut generations) = (None, task.table_generations.clone());
+        generations.extend(task.is_sealed.then_some(task.seal.generation));
+        for generation in generations.iter().rev().filter(|it| task.is_enacted(**it, policy)) {
             let Some(stored) = self.read_table(task, *generation)? else { continue };
             match self.stores.shards.open_shard(&stored)? {
                 Some(shard) if shard.verify_last_stripe()? => return Ok(Some(stored)),
@@ -207,7 +228,7 @@ impl ResealingWorker {
             {
                 intact_seal = Some(stored.seal);
             } else if !std::mem::replace(&mut task.has_started_builder, true)
-                && let Some(base) = self.read_base_table(&task, generation)?
+                && let Some(base) = self.read_base_table(&task, &policy)?
                 // Without a shard to copy from, the repair of a certified generation is cheaper.
                 && (task.is_vote_open
                     || self.stores.shards.read_indexes(index, base.seal.generation)?.is_some())
@@ -222,7 +243,7 @@ impl ResealingWorker {
         for generation in task.iter_replaced_generations() {
             self.stores.shards.remove_shard(index, generation)?;
             if has_sealed_table {
-                self.stores.shards.remove_table(index, generation)?;
+                self.stores.shards.retire_table(index, generation)?;
             }
         }
         if task.is_vote_open {

@@ -5,8 +5,11 @@
 //! for each stripe. The table gives their offsets, and verifies them. A shard with zeros for a lost
 //! stripe ends with one further byte.
 
+mod other_generations;
+
 use crate::ledger::{ObjectStore, ObjectWriter};
 use borsh::{BorshDeserialize, BorshSerialize};
+use other_generations::format_replaced_table_name;
 use rampart_types::fragments::{FragmentSet, VerifiedFragments, compute_fragment_length};
 use rampart_types::{FRAGMENT_COUNT, Position, Seal, StripeRow, StripeTable, encode};
 use std::{collections::BTreeMap, collections::BTreeSet, io, ops::Range, sync::Arc};
@@ -106,10 +109,6 @@ impl ShardStore {
         list_generations(&*self.shards, "shard")
     }
 
-    pub fn remove_table(&self, segment_index: u64, generation: Position) -> io::Result<()> {
-        self.tables.remove_object(&format_name("table", segment_index, generation))
-    }
-
     pub fn remove_shard(&self, segment_index: u64, generation: Position) -> io::Result<()> {
         self.shards.remove_object(&format_name("shard", segment_index, generation))
     }
@@ -132,7 +131,23 @@ impl ShardStore {
 
     /// Returns the table of a certified `seal`.
     pub fn read_sealed_table(&self, seal: &Seal) -> io::Result<Option<StoredTable>> {
-        Ok(self.read_table(seal.segment_index, seal.generation)?.filter(|it| it.seal == *seal))
+        self.find_table((seal.segment_index, seal.generation), |it| it == seal)
+    }
+
+    /// Returns the table, or else the retired table, of a generation if its seal satisfies `is_certified`.
+    pub fn find_table(
+        &self,
+        (segment_index, generation): (u64, Position),
+        is_certified: impl Fn(&Seal) -> bool,
+    ) -> io::Result<Option<StoredTable>> {
+        let is_sealed = |it: &StoredTable| is_certified(&it.seal);
+        match self.read_table(segment_index, generation)?.filter(is_sealed) {
+            Some(stored) => Ok(Some(stored)),
+            None => {
+                let name = format_replaced_table_name(segment_index, generation);
+                Ok(self.tables.read_value(&name)?.filter(is_sealed))
+            }
+        }
     }
 
     /// Reads the shard of `stored` from the device, and returns whether it is correct and has `indexes`.

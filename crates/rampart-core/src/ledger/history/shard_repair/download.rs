@@ -123,7 +123,8 @@ impl BatchDownload {
         let is_overdue = scope.effects.check_deadline(attempt.deadline);
         if attempt.peer.is_none() {
             attempt.open_requests.retain(|request| {
-                let stripe = fetcher.request_stripe(request.position).map(RebuildInput::Stripe);
+                let stripe = fetcher.request_stripe(request.position);
+                let stripe = stripe.filter(|it| it.is_canonical).map(RebuildInput::Stripe);
                 let is_lost = fetcher.is_stripe_lost(request.position);
                 let input = stripe.or(is_lost.then_some(RebuildInput::Lost));
                 input.map(|it| attempt.inputs.push((request.position, it))).is_none()

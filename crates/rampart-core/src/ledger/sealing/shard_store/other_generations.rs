@@ -1,0 +1,101 @@
+//! Keeps a segment readable while its stored shard is not of the certified generation, as after a
+//! resume that voids an order (N5).
+
+use super::{ShardStore, StoredTable, format_name};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rampart_types::fragments::VerifiedFragments;
+use rampart_types::{BodyPolicy, Position, Seal, StripeRow};
+use std::{collections::BTreeSet, io};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct GenerationRecord {
+    stored: StoredTable,
+    /// The positions of the segment's enacted orders, which are the generations that it derives from.
+    order_positions: BTreeSet<Position>,
+}
+
+/// The tables of a segment's shards after generation 0, the oldest first. They are in the shard
+/// store, because no peer sends the table of a void generation, and a shard is unreadable without it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct GenerationList {
+    /// Always empty, so that a reader of shard headers finds no fragments in this object.
+    fragment_indexes: Vec<u16>,
+    records: Vec<GenerationRecord>,
+}
+
+fn format_list_name(segment_index: u64) -> String {
+    format!("shard-tables-{segment_index}")
+}
+
+pub(super) fn format_replaced_table_name(segment_index: u64, generation: Position) -> String {
+    format!("{}-replaced", format_name("table", segment_index, generation))
+}
+
+impl ShardStore {
+    fn read_generation_list(&self, segment_index: u64) -> io::Result<GenerationList> {
+        Ok(self.shards.read_value(&format_list_name(segment_index))?.unwrap_or_default())
+    }
+
+    /// Stores the table of a new shard in the shard store. It precedes the commit of that shard.
+    pub fn record_generation(&self, stored: &StoredTable, policy: &BodyPolicy) -> io::Result<()> {
+        let Seal { segment_index, generation, first_position, last_position, .. } = stored.seal;
+        if generation == Position(0) {
+            return Ok(());
+        }
+        // An outage of the store must not delay a new generation.
+        let mut list = self.read_generation_list(segment_index).unwrap_or_default();
+        list.records.retain(|record| {
+            let other = record.stored.seal.generation;
+            other != generation && !matches!(self.read_indexes(segment_index, other), Ok(None))
+        });
+        let targets = policy.enacted.iter_targets(first_position..=last_position);
+        let order_positions = targets.map(|it| it.1).filter(|it| *it <= generation).collect();
+        list.records.push(GenerationRecord { stored: stored.clone(), order_positions });
+        self.shards.write_value(&format_list_name(segment_index), &list)
+    }
+
+    /// Keeps the table of a replaced generation under another name, because a resume may make that
+    /// generation the certified one again. A table has only hashes and lengths.
+    pub fn retire_table(&self, segment_index: u64, generation: Position) -> io::Result<()> {
+        if let Some(stored) = self.read_table(segment_index, generation)? {
+            let name = format_replaced_table_name(segment_index, generation);
+            self.tables.write_value(&name, &stored)?;
+        }
+        self.tables.remove_object(&format_name("table", segment_index, generation))
+    }
+
+    /// Returns the recorded generations that do not derive from the certified `seal`, and that it has
+    /// therefore replaced. After a resume they may be higher than its own.
+    pub fn list_replaced_generations(&self, seal: &Seal) -> io::Result<BTreeSet<Position>> {
+        let records = self.read_generation_list(seal.segment_index)?.records.into_iter();
+        let is_replaced = |it: &GenerationRecord| {
+            seal.generation > Position(0) && !it.order_positions.contains(&seal.generation)
+        };
+        Ok(records.filter(is_replaced).map(|it| it.stored.seal.generation).collect())
+    }
+
+    /// Returns the fragments of the stripe `row_index` of `sealed` from the first shard of another
+    /// generation that has them, and whose row satisfies `is_selected`.
+    pub fn read_other_generation(
+        &self,
+        sealed: &StoredTable,
+        row_index: usize,
+        is_selected: impl Fn(&StripeRow) -> bool,
+    ) -> io::Result<Option<VerifiedFragments>> {
+        let segment_index = sealed.seal.segment_index;
+        let records = self.read_generation_list(segment_index)?.records.into_iter();
+        let first_table = self.read_table(segment_index, Position(0))?;
+        let subtree_root = sealed.table.rows[row_index].subtree_root;
+        for other in first_table.into_iter().chain(records.map(|it| it.stored)) {
+            let row = other.table.rows.get(row_index);
+            if other.seal.generation != sealed.seal.generation
+                && row.is_some_and(|it| it.subtree_root == subtree_root && is_selected(it))
+                && let Some(shard) = self.open_shard(&other)?
+                && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
+            {
+                return Ok(Some(fragments));
+            }
+        }
+        Ok(None)
+    }
+}
