@@ -17,6 +17,7 @@ mod latency_limits;
 mod lies;
 mod log_damage;
 mod lost_disks;
+mod lost_stripes;
 mod members;
 mod orders;
 mod partial_batches;
