@@ -44,8 +44,8 @@ fn read_served_entry(simulation: &Simulation, server: u16, position: Position) -
 
 #[test]
 fn seeds_with_orders_keep_every_promise() {
-    (0..10).into_par_iter().for_each(|seed| {
-        let scenario = Scenario::draw(seed, Committee::new(4));
+    (0..40).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4));
         let scenario = match seed % 5 {
             4 => scenario,
             1 | 2 => scenario.with_pruning(),

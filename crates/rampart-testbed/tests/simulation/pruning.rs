@@ -81,7 +81,7 @@ pub fn is_holder(simulation: &Simulation, server: u16) -> bool {
 #[test]
 fn seeds_with_pruning_keep_every_promise() {
     (0..12).into_par_iter().for_each(|seed| {
-        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 2)).with_pruning();
+        let scenario = Scenario::draw(seed, Committee::new(4 + seed as usize % 4)).with_pruning();
         let scenario = match seed % 6 {
             2 => scenario.with_switches(),
             5 => scenario.with_member_changes(),
