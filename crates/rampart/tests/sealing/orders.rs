@@ -173,3 +173,21 @@ fn a_mirror_serves_a_pruned_stub_only_while_both_upstreams_lack_that_body() {
     run_erase(1, format!("--position {shared} --undo"));
     wait_until("the mirror serves the restored body", || !is_stub(shared));
 }
+
+#[test]
+fn a_mirror_fetches_the_table_of_a_new_generation_for_the_mirrors_that_join_from_it() {
+    let cluster = start_cluster_with_policy();
+    let upstream = TestMirror::start(&cluster, &cluster.get_urls());
+    let position = save_post(&cluster);
+    register_accounts(&cluster, 10..2600);
+    upstream.wait_for_status("has the seals", |it| {
+        it["history"]["sealed_position"].as_u64() > Some(2000)
+    });
+    let url = cluster.get_url(0);
+    let arguments = format!("erasure approve --server {url} --key key.json --position {position}");
+    run_rampart(cluster.get_directory(), &arguments).expect_success();
+    let data_url = format!("file://{}/{}/data", cluster.get_directory().display(), upstream.home);
+    wait_until("the mirror has the table of the new generation", || {
+        list_objects(&data_url, "table-0-").iter().any(|name| name != "table-0-0")
+    });
+}

@@ -22,6 +22,8 @@ pub(super) struct TableBackfill {
     received_tables: Vec<StoredTable>,
     /// The positions whose tables are yet to be checked.
     unchecked_range: PositionRange,
+    /// The number of new generations whose tables have been checked. A mirror computes none of them.
+    replaced_seal_count: usize,
     has_job: bool,
     retry_at: Timestamp,
 }
@@ -102,7 +104,12 @@ impl TableBackfill {
             sources.request_data(DataRequest::StripeTable { segment_index, generation });
         }
         if !self.has_job && find_last_seal(stores, self.unchecked_range).is_none() {
-            self.unchecked_range = stores.log.take_unchecked_table_positions().into();
+            let seals = stores.log.list_replaced_seals(self.replaced_seal_count);
+            self.replaced_seal_count += usize::from(!seals.is_empty());
+            self.unchecked_range = match seals.first() {
+                Some(seal) => (seal.first_position..=seal.last_position).into(),
+                None => stores.log.take_unchecked_table_positions().into(),
+            };
         }
         let unchecked_range = self.unchecked_range;
         let next_seal = find_last_seal(stores, select_range(stores, unchecked_range));
