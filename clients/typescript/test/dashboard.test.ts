@@ -297,6 +297,16 @@ test("dashboard limits a long body, keeps a selection, and shows a query as it w
   assert.equal(await page.getByRole("searchbox").inputValue(), "né 100%41");
 });
 
+test("an open dashboard stops showing an erased body without a new entry", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  await submitEvent(cluster, 0, "post", "erased");
+  const page = await openPage(context);
+  await page.goto(cluster.urls[0]);
+  await page.locator("#entries td.body", { hasText: "erased" }).waitFor();
+  await runOnHome(cluster, 0, "erase", "--position", "1");
+  await page.locator("#entries td.body", { hasText: "withheld by this server" }).waitFor();
+});
+
 test("dashboard describes dropped and withheld bodies", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context, 3600);
   const { id } = await submitEvent(cluster, 0, "post", "erased");

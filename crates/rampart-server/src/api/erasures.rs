@@ -1,14 +1,48 @@
-//! `GET /v1/erasures` and `/v1/proofs/orders` (E2, E4).
+//! `GET /v1/erasures` and `/v1/proofs/orders`, and the check that this server knows the orders (E2, E4).
 
 use super::reply::ApiResult;
 use super::request::{self, Request};
 use super::{Api, read_pool::LOOKUP_COST, snapshot::Snapshot};
 use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
-use rampart_types::api::{ErasuresReply, JsonEntry, OrderProof, OrderProofsReply};
+use rampart_types::api::{
+    ErasuresReply, ErrorCode, ErrorReply, JsonEntry, OrderProof, OrderProofsReply, ServerState,
+};
 use rampart_types::{BodyPolicy, Entry, MAX_PROVEN_ORDER_COUNT, Position};
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+/// The time after a start in which peers can still tell the server that it is behind.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after an approval from which no server may serve the body (E4).
+const MAX_ORDER_DELAY: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Delays or refuses a read of bodies while the server is about to learn of the orders that it has
+/// missed. A server that no peer can update serves its stored log.
+pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
+    loop {
+        let state = api.handle.get_control_state();
+        if state.as_ref().is_some_and(|it| it.get_erasure_policy().is_none()) {
+            return Ok(());
+        }
+        let view = api.handle.get_view();
+        if view.label.state == ServerState::Halted
+            || view.staleness.is_some_and(|age| age <= MAX_ORDER_DELAY) && state.is_some()
+        {
+            return Ok(());
+        }
+        if api.started_at.elapsed() >= FIRST_CONTACT_TIMEOUT {
+            let target = api.handle.get_ledger_status().catch_up_target.filter(|_| state.is_some());
+            let Some(target) = target else { return Ok(()) };
+            let message = format!(
+                "this server is downloading the log up to position {target}, which may have erasure orders"
+            );
+            return Err(ErrorReply::new(ErrorCode::Unavailable, message));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
 
 pub(super) async fn get_erasures(api: &Arc<Api>, request: &Request) -> ApiResult {
     let snapshot = Snapshot::capture(&api.handle);

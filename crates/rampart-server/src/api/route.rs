@@ -116,6 +116,13 @@ impl Route {
         )
     }
 
+    /// Returns whether a reply can have bodies that the request has not supplied. A mirror's `Sync`
+    /// also proves its freshness, and a mirror applies the orders itself.
+    fn has_bodies(self) -> bool {
+        use Route::*;
+        matches!(self, Event | Entries | EntryStream | InclusionProof | Stripe)
+    }
+
     /// Returns the size limit of the request's body, or `None` if the route takes no body.
     pub fn get_max_body_bytes(self, head: &RequestHead) -> Option<usize> {
         match self {
@@ -154,6 +161,9 @@ impl Route {
 pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiResult {
     if request.route.has_no_parameters() {
         request.head.parse_query::<NoParameters>()?;
+    }
+    if request.route.has_bodies() {
+        erasures::wait_for_orders(api).await?;
     }
     match request.route {
         Route::Submission => events::submit_events(api, request).await,

@@ -382,3 +382,24 @@ async fn a_liar_cannot_pass_off_a_withheld_body_as_erased() {
         cluster.approve_order(101, &format!("--position {}", erased.position)).expect_success();
     assert!(text.contains("has no effect"), "{text}");
 }
+
+#[tokio::test]
+async fn a_returning_server_serves_no_body_before_it_has_the_orders_of_its_absence() {
+    let mut cluster = start_cluster(7, 3_600_000);
+    let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
+    cluster.wait_for_position(3, entry.position).await;
+    cluster.kill(3);
+    cluster.order_erasure(entry.position);
+    (0..3).for_each(|server| cluster.pause(server));
+    cluster.start_server(3);
+    let server = cluster.connect_server(3);
+    while server.get_status().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let resume_peers = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        (0..3).for_each(|server| cluster.resume(server));
+    };
+    let (page, ()) = tokio::join!(server.get_entries(entry.position, 1), resume_peers);
+    assert_eq!(page.unwrap().body.entries, [JsonEntry::from(&entry.to_stub())]);
+}

@@ -50,13 +50,13 @@ const diagnostics = new Poller(
 
 const entries = new Poller(
   async () => {
-    const { committed_position: position, federation_id: federationId, log_root: logRoot } = status.reply;
-    // A new cluster on this port, or a resume, can have other entries at the same positions.
+    const { committed_position: position, federation_id: federationId } = status.reply;
+    // A new cluster on this port can have other entries at the same positions.
     const isSameFederation = entries.reply?.federationId === federationId;
-    if (isSameFederation && entries.reply.logRoot === logRoot && entries.reply.next === position + 1) return entries.reply;
+    // An erasure changes a body without changing the log's root, so each poll reads the entries.
     const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
     await renderEntries(reply.entries, isSameFederation);
-    return { ...reply, federationId, logRoot };
+    return { ...reply, federationId };
   },
   () => renderFreshness(),
 );
