@@ -3,7 +3,7 @@
 use crate::clock::{CpuWaitMeter, measure_cpu_time};
 use crate::encoding_scheduler::EncodingScheduler;
 use crate::health::StallDetector;
-use crate::home::ErasureWatcher;
+use crate::home::{ErasureWatcher, PlanCleaner};
 use crate::mailbox::Mailbox;
 use crate::network::{LinkSettings, Network, QueuedInput};
 use crate::pool::{Priority, WorkerPool};
@@ -366,6 +366,7 @@ impl Drivers {
         home: crate::Home,
         erasure_watcher: &mut ErasureWatcher,
     ) -> Result<()> {
+        let mut plan_cleaner = PlanCleaner::new(home.clone(), self.handle.get_federation().id);
         let mut order_recorder = crate::home::OrderRecorder::open(home)?;
         let mut scrubber = maintenance.create_scrubber();
         let mut indexer = maintenance.create_filter_indexer();
@@ -374,6 +375,9 @@ impl Drivers {
                 maintenance.set_erased_events(events).context("cannot erase bodies")?;
             }
             order_recorder.record_orders(maintenance)?;
+            if let Err(error) = plan_cleaner.remove_bodies(self.handle.get_log_reader()) {
+                tracing::warn!("{error:#}; it may have an erased body, so delete it");
+            }
             let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot build an index of filtered reads");
                 false

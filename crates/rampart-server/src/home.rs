@@ -20,6 +20,7 @@ mod erased;
 mod keyring;
 mod migration;
 mod ordered;
+mod signed_plan;
 
 pub(crate) use addresses::collect_addresses;
 pub(crate) use erased::ErasureWatcher;
@@ -27,6 +28,7 @@ pub(crate) use ordered::OrderRecorder;
 mod mirror;
 
 pub use keyring::{HomeKeyring, MemberKeys};
+pub use signed_plan::PlanCleaner;
 
 use crate::{Config, EpochState, RollbackDetector, data_owner, epoch_state, files};
 use anyhow::{Context as _, Result, ensure};

@@ -34,7 +34,7 @@ pub use clock::read_clock;
 pub use config::*;
 pub use extensions::*;
 pub use handle::{ServedHead, ServerHandle, ServerView};
-pub use home::{Home, HomeKeyring, MemberKeys};
+pub use home::{Home, HomeKeyring, MemberKeys, PlanCleaner};
 pub use network::{PeerMismatch, PeerStatus};
 pub use prover::measure_chain_speed;
 pub use rampart_core::resume::{EpochState, PlanSummary};

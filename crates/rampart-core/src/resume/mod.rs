@@ -15,12 +15,14 @@ mod host;
 mod participant;
 mod rules;
 mod signatures;
+mod signed_plan;
 mod steps;
 
 pub use conflicts::PlanRefusal;
 pub use epoch_state::{EpochState, PlanSummary, select_followed_epoch};
 pub use files::{MAX_FILE_BYTES, PLAN_FILE_NAME, is_valid_plan};
 pub use host::*;
+pub use signed_plan::StrippedPlan;
 
 use anyhow::Result;
 use rampart_types::{Checkpoint, Epoch, Position};

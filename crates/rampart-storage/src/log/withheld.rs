@@ -171,6 +171,15 @@ impl WithheldBodies {
 }
 
 impl super::LogReader {
+    /// Returns whether the operator or an enacted order has erased any body.
+    pub fn has_erasures(&self) -> bool {
+        let (withheld, [ordered, local]) =
+            (&self.log.withheld, self.log.withheld.list_read_policies());
+        !ordered.enacted.is_empty()
+            || !local.approved.is_empty()
+            || !withheld.formerly_ordered_events.read().is_empty()
+    }
+
     /// Returns the erased events whose bodies reads omit now. A change raises the body revision.
     pub fn list_erased_events(&self) -> ErasedEvents {
         let targets = self.log.withheld.local_policy.read().approved.clone();

@@ -4,7 +4,7 @@ use super::control_session::select_url;
 use crate::output::{Output, print_diagnostic};
 use anyhow::{Context as _, Result, bail, ensure};
 use rampart_client::ServerClient;
-use rampart_server::Home;
+use rampart_server::{Home, PlanCleaner};
 use rampart_storage::{
     AccountFile, ErasedEvents, FileDisk, is_erasure_complete, open_log_read_only,
 };
@@ -59,6 +59,15 @@ pub fn run_erase(arguments: EraseArguments, output: Output) -> Result<()> {
         remove_bodies(&home, &federation, &disk, &events)?;
         archived_files.extend(rampart_storage::Disk::list_files(&*disk)?.into_keys());
         archived_files.retain(|name| name.starts_with("archived-"));
+        let warning = match home.read_stripped_plan(federation.id) {
+            Ok(plan) => {
+                plan.map(|_| "the server removes it after its first commit since the resume".into())
+            }
+            Err(error) => Some(format!("{error:#}")),
+        };
+        if let Some(warning) = warning {
+            print_diagnostic(format_args!("warning: signed-plan.bin may have a copy; {warning}"));
+        }
         "is erased on this server"
     };
     for name in &archived_files {
@@ -169,6 +178,9 @@ fn remove_bodies(
                     false => home.open_storage(federation, home.read_member_keys()?, &config)?,
                 };
                 while storage.maintenance.run_step()? {}
+                // The caller warns if the file may still have bodies.
+                _ = PlanCleaner::new(home.clone(), federation.id)
+                    .remove_bodies(&storage.log_reader);
             }
             ensure!(
                 is_running && Instant::now() < deadline

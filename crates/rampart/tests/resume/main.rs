@@ -1,6 +1,7 @@
 //! More than `f` lost disks, forks and upgrades, on real processes and on a simulated clock.
 
 mod consent;
+mod erased_plans;
 mod evidence;
 mod local_federation;
 mod lost_disks;
