@@ -15,7 +15,6 @@ No run has exhausted the allowances of `f + 1` honest peers, but no argument exc
 
 **Test.** `exclusions::late_vertices_are_committed_with_a_twin_limit_of_zero` shows the first cause on four servers, and is expected to fail. Its controls have 3 and 100 percent. The seed itself takes minutes, and is in no test.
 
-**Sealing.** Each seal needs a commit after the previous one. Seed 108 of `--small-segments --servers 4` has rounds of about 50 intervals, and seals 13 segments before the timeout:
-`seeds::segments_are_sealed_in_time_with_a_twin_limit_of_zero` is expected to fail. The default draw raises a limit of 0 to 3 percent in runs with small segments.
+**Slow rounds** with this setting had [another cause](seed-11-blocked-server-reports-late.md), which is fixed.
 
 **Failed attempt.** Votes on the six latest rounds pass that test, but the server of the seed still had no vertex committed for 24 s.

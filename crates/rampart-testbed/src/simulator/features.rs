@@ -4,22 +4,25 @@ use super::Scenario;
 use super::scenario::create_random;
 use rand::RngExt;
 
-/// The share of the runs that combine the features which take seconds of CPU time.
+/// The share of the runs that draw a subset of the features which take seconds of CPU time.
 const COMBINED_RUN_PROBABILITY: f64 = 0.07;
+/// The share of the remaining runs without a feature that get pruning, changes of members, orders and resumes.
+const FULL_RUN_PROBABILITY: f64 = 0.9;
 /// Larger committees take minutes for those features.
 const MAX_COMBINED_SERVER_COUNT: usize = 7;
 
 impl Scenario {
     /// Draws the rules of a new federation, control events, changes of parameters and versions, and
-    /// orders. Some runs combine them with sealing, pruning, changes of members and resumes.
+    /// orders. Most runs combine pruning, changes of members, orders and resumes.
     #[must_use]
     pub fn with_drawn_features(mut self) -> Self {
         let random = &mut create_random(!self.seed, 40);
-        let is_combined = random.random_bool(COMBINED_RUN_PROBABILITY)
-            && self.committee.get_size() <= MAX_COMBINED_SERVER_COUNT;
+        let is_small = self.committee.get_size() <= MAX_COMBINED_SERVER_COUNT;
+        let is_combined = random.random_bool(COMBINED_RUN_PROBABILITY) && is_small;
         if random.random_bool(0.5) {
             self = self.with_content_rules(random);
         }
+        let initial_features = self.list_features();
         let mut draw_feature = |probability, combined_probability| {
             random.random_bool(if is_combined { combined_probability } else { probability })
         };
@@ -29,9 +32,6 @@ impl Scenario {
             } else {
                 self.with_small_segments()
             };
-            // A limit of 0 is the known issue seed-01: the seals miss the timeout.
-            let limit_percent = &mut self.consensus_config.twin_limit_percent;
-            *limit_percent = (*limit_percent).max(3);
         }
         if draw_feature(0.0, 0.35) {
             self = self.with_member_changes();
@@ -50,7 +50,20 @@ impl Scenario {
         if draw_feature(0.0, 0.3) {
             self = self.with_resumes();
         }
+        // This draw is last, so that it does not change the pinned seeds, which all have a feature.
+        let has_feature = self.list_features() != initial_features;
+        if is_small && !has_feature && random.random_bool(FULL_RUN_PROBABILITY) {
+            self = self.with_all_features();
+        }
         self
+    }
+
+    /// Combines pruning, changes of members, orders and resumes, under the latest protocol version.
+    #[must_use]
+    pub fn with_all_features(self) -> Self {
+        let mut scenario = self.with_member_changes().with_pruning().with_orders().with_resumes();
+        scenario.member_changes.iter_mut().for_each(|it| it.activates_latest_version = true);
+        scenario
     }
 
     /// Makes the operators run random attempts of a resume when the faults end. Every server then runs.

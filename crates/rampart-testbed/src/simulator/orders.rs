@@ -110,19 +110,16 @@ impl Simulation {
 
     /// Ignores `archived-*` files, which a server only reports.
     fn find_body_copies(&self, server: ServerIndex, entries: &[&Entry]) -> Option<String> {
-        let events: Vec<_> =
-            entries.iter().filter_map(|it| it.get_event()).filter(|it| !it.is_stub()).collect();
+        // A stub has the same header, followed by a hash.
+        let finders: Vec<_> = (entries.iter().filter_map(|it| it.get_event()))
+            .filter(|it| !it.is_stub() && it.get_body_length() >= 8)
+            .map(|it| memchr::memmem::Finder::new(it.as_bytes()))
+            .collect();
         let disk = self.get_disk(server);
         let has_body = |(name, length): &(String, u64)| {
             let bytes =
                 disk.open_file_read_only(name).and_then(|file| file.read_at(0, *length as usize));
-            // A stub has the same header, followed by a hash.
-            bytes.is_ok_and(|bytes| {
-                events
-                    .iter()
-                    .filter(|it| it.get_body_length() >= 8)
-                    .any(|it| memchr::memmem::find(&bytes, it.as_bytes()).is_some())
-            })
+            bytes.is_ok_and(|bytes| finders.iter().any(|it| it.find(&bytes).is_some()))
         };
         let mut files =
             disk.list_files().ok()?.into_iter().filter(|it| !it.0.starts_with("archived-"));

@@ -46,6 +46,18 @@ fn seeds_with_drawn_features_keep_every_promise_and_have_each_feature() {
 }
 
 #[test]
+fn most_seeds_combine_pruning_orders_member_changes_and_resumes_and_keep_every_promise() {
+    let has_all_features = |scenario: &Scenario| {
+        let features = scenario.list_features();
+        ["pruning", "orders", "member changes", "resumes"].iter().all(|it| features.contains(it))
+    };
+    let scenarios = (3000..4000).map(|seed| Scenario::draw(seed, None).with_drawn_features());
+    let scenarios: Vec<_> = scenarios.filter(has_all_features).collect();
+    assert!(scenarios.len() > 500, "{} of 1,000 seeds have all features", scenarios.len());
+    assert_scenarios_pass(scenarios.into_par_iter().take(40));
+}
+
+#[test]
 fn sustained_seeds_make_progress_while_load_and_faults_continue() {
     // Larger committees and GC depths take up to a minute.
     let scenarios =
@@ -181,22 +193,18 @@ fn endless_actions_at_one_simulated_time_are_detected_as_a_livelock() {
     assert!(matches!(violation, Violation::Livelock { .. }), "{violation}");
 }
 
-/// A round of this seed takes about 50 intervals, and each seal needs a commit after the previous one.
+/// Every round of this seed needs votes. If a blocked server reports that late, a round takes 50 intervals.
 #[test]
-#[should_panic(expected = "known issue seed-01")]
-fn segments_are_sealed_in_time_with_a_twin_limit_of_zero() {
+fn segments_are_sealed_in_time_with_a_twin_limit_of_zero() -> TestResult {
     let scenario = Scenario::draw(108, Committee::new(4)).with_small_segments();
     assert_eq!(scenario.consensus_config.twin_limit_percent, 0);
     let fault_duration = scenario.fault_duration;
-    let mut simulation = Simulation::new(scenario).unwrap();
-    simulation.run_for(fault_duration).unwrap();
-    let message = simulation.converge().err().map(|it| it.to_string()).unwrap_or_default();
-    let (scan_count, sealed_count) =
-        (simulation.get_disk_scan_count(), simulation.get_sealed_count());
+    let mut simulation = Simulation::new(scenario)?;
+    simulation.run_for(fault_duration)?;
+    simulation.converge()?;
+    let scan_count = simulation.get_disk_scan_count();
     assert!(scan_count < 100, "the checker has read the disks {scan_count} times");
-    assert!(sealed_count >= 8, "regression of seed-01: {sealed_count} segments are sealed");
-    assert!(!message.contains("is sealed"), "known issue seed-01: {message}");
-    assert_eq!(message, "");
+    Ok(())
 }
 
 #[test]

@@ -22,8 +22,8 @@ type OwnVotes = Vec<(Round, [ServerSet; 2])>;
 pub struct Certification {
     /// Each blocked server, this one included, with the round of its latest vertex at that time.
     blocked_servers: BTreeMap<ServerIndex, Round>,
-    /// When this server next repeats that it is blocked.
-    report_at: Timestamp,
+    /// The round in which this server has last reported that it is blocked, and when it repeats that.
+    last_report: Option<(Round, Timestamp)>,
     /// For each candidate round and [`AttestationStage`], a row for each voter and a column for each
     /// first version.
     votes: BTreeMap<Round, [ServerMatrix; 2]>,
@@ -44,10 +44,10 @@ impl Certification {
     /// Tells the peers if this server is blocked, and forgets the servers that have proposed.
     pub fn send_report(&mut self, view: &View, effects: &mut Effects) {
         self.blocked_servers.retain(|it, round| view.authors.get_latest_round(*it) == *round);
-        if !self.blocked_servers.contains_key(&view.context.own_index) {
-            self.report_at = Timestamp::ZERO;
-        } else if view.now >= self.report_at {
-            self.report_at = view.now + view.timing.get_stall_timeout();
+        let Some(&round) = self.blocked_servers.get(&view.context.own_index) else { return };
+        // Peers forget a report at this server's next vertex, so each round needs its own.
+        if self.last_report.is_none_or(|it| it.0 != round || view.now >= it.1) {
+            self.last_report = Some((round, view.now + view.timing.get_stall_timeout()));
             effects.multicast(view.peers.get_reachable(), vec![ConsensusMessage::Blocked]);
         }
     }
