@@ -13,7 +13,8 @@ use rampart_core::ledger::snapshot::{
     BaseError, LogBase, SnapshotList, SnapshotManifest, SnapshotStore,
 };
 use rampart_types::{Position, Seal};
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
 
 /// Holds the last position that the log has lacked. While the file exists, a start without the
 /// index manifest replays the log from a snapshot.
@@ -69,7 +70,13 @@ impl Log {
         let Some(min_size) = min_size else { return Ok(None) };
         let (snapshots, first_positions) =
             (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
-        for index in snapshots.list_snapshots()? {
+        let mut indexes = snapshots.list_snapshots()?;
+        if !files.contains_key(BASE_FILE_NAME) {
+            // One large block can also span segments. The backfill attaches only sealed ones, and a
+            // server that lacks the others cannot vote for their seals.
+            indexes.split_off(&count_sealed_segments(&snapshots, &indexes)?);
+        }
+        for index in indexes {
             let Some(manifest) = snapshots.read_manifest(index)? else { continue };
             if manifest.get_log_size() >= min_size
                 && first_positions.contains(&(manifest.get_log_size() + 1))
@@ -145,4 +152,19 @@ impl Log {
         }
         Ok(())
     }
+}
+
+/// Returns the number of segments that the snapshots with `indexes` show to be sealed.
+fn count_sealed_segments(snapshots: &SnapshotStore, indexes: &BTreeSet<u64>) -> io::Result<u64> {
+    // A server installs only a sealed snapshot, and removes only those before a sealed one.
+    let min_count = indexes.first().filter(|it| **it > 0).map_or(0, |index| index + 1);
+    for index in indexes.iter().rev() {
+        if let Some(manifest) = snapshots.read_manifest(*index)?
+            && let Some(snapshot) = snapshots.read_snapshot(manifest)?
+        {
+            let seals = snapshot.state.control_state.get_seals();
+            return Ok(seals.get_sealed_segment_count().max(min_count));
+        }
+    }
+    Ok(min_count)
 }
