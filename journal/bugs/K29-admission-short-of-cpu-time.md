@@ -50,11 +50,22 @@ capacity, a third of a second of that load is 5 s of work. In that time the serv
 CPU does not decide either, because the slowest of a quorum sets the rate. So no rule at admission removes the first seconds; a `round_payload_bytes` that fits the hardware
 bounds them. Where rounds alone take over 90% of the CPU time, the model also stays at 6 to 8 s. It lacks the pacing by CPU time of real servers. 400 servers were not run again.
 
-**Tests.** `a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies`. Expected to fail:
-`servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`, where 10 of the seeds 0 to 11 exceed 5 s with compact vertices (at most 6.6 s), and
+**Cause 4: forwards in a general overload.** With `--rate 5000 --cpu-percent 3`, the slowest 2% of the events waited 3.7 s for a proposal, against a mean of 0.7 s. Relays were as short of CPU time as their origins,
+so forwards came back late or refused. A congested server now forwards nothing while the last batches of most honest peers were late too. No commit had made this worse: compact vertices (`a923a7bc`) only changed
+which seeds miss the limit. Of the seeds 0 to 7, 7 missed it with them and 6 without.
+
+| Rule, seeds 0 to 7 of the model | Mean admitted | Mean p99, s | Over 5 s | Other tests |
+|---|---|---|---|---|
+| Before | 763 | 5.5 | 7 | |
+| Overdue retries stay for the own batch | 889 | 5.6 | 8 | Not run |
+| Half the smallest limit after a refusal | 763 | 5.5 | 7 | Not run |
+| Half the smallest windows | 762 | 5.3 | 5 | Not run |
+| No forwards from any congested server | 1,250 | 4.8 | 3 | Not run. A slow uplink would get no relay |
+| No forwards to a relay whose last batch was late | 1,138 | 4.7 | 1 | Four get worse, X4 and K24 among them |
+| Chosen | 1,126 | 4.8 | 3 | All pass |
+
+**Tests.** `a_lasting_shortage_of_cpu_time_keeps_no_queue_of_the_size_that_genesis_implies`, and `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`, which has its original form again and failed before the fix of cause 4.
+Expected to fail: `servers_that_are_short_of_cpu_time_commit_in_5_seconds_with_any_seed`, where 4 of 12 seeds exceed 5 s (at most 5.5 s), and
 `the_first_second_at_15_times_the_cpu_capacity_commits_in_5_seconds`.
 
 **Cost.** Up to 24% fewer events are admitted in these modelled overloads for causes 1 and 2, and up to 20% for cause 3.
-
-**The first plain test held only for some seeds**, before the fix of cause 3; it was not measured again. With the options of `servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds`, the p99 exceeds 5 s for 10 of the seeds 0 to 15 (at most 6.3 s),
-and for 13 of 16 after a shift of the simulator's random stream (at most 7.6 s). The test's seed 0 has 4.8 s.

@@ -108,11 +108,19 @@ fn commits_take_under_5_seconds_at_a_multiple_of_the_verification_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K29")]
 fn servers_that_are_short_of_cpu_time_admit_only_what_they_commit_in_5_seconds() {
     let report = run_model("--rate 5000 --cpu-percent 3");
-    assert!(report.admitted_count > 5 * 100, "{report:?}");
-    assert_known_delay("K29", report.quantiles[1], MAX_LATENCY, 7);
+    assert!(report.admitted_count > 5 * 100 && report.quantiles[1] < MAX_LATENCY, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K29")]
+fn servers_that_are_short_of_cpu_time_commit_in_5_seconds_with_any_seed() {
+    let latencies = run_seeds("--rate 5000 --cpu-percent 3").map(|report| {
+        assert!(report.admitted_count > 5 * 100, "regression of K29: {report:?}");
+        report.quantiles[1]
+    });
+    assert_known_delay("K29", latencies.max().unwrap(), MAX_LATENCY, 7);
 }
 
 /// The genesis of 200 Mbit/s implies a far higher rate than these CPUs verify.

@@ -54,6 +54,12 @@ impl Consensus {
         self.mempool.adjust_limits(view, effects, self.batches.get_unverified_bytes());
         // Only proposals update that set.
         let avoided = if is_keeping_up { ServerSet::EMPTY } else { self.proposer.get_avoided() };
+        // In a general overload, forwards wait for verification at full relays, and come back late.
+        let is_overload_general = !(is_keeping_up || self.catch_up.is_following())
+            && self.mempool.is_congested()
+            && self.mempool.are_batches_ordered(view)
+            && self.load_meter.are_peers_congested();
+        let avoided = if is_overload_general { view.get_other_servers() } else { avoided };
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
         let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();
         self.mempool.update_admission(view, unproposed_bytes, late_bytes);

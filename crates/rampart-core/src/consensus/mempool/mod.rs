@@ -189,10 +189,15 @@ impl Mempool {
     /// Returns the size of the own events that the next batch gets ordered, which is none while
     /// this server skips rounds or its batches pass the GC round.
     pub fn get_next_batch_bytes(&self, view: &View) -> usize {
-        let is_effective = view.get_own_round() + MAX_SKIPPED_ROUNDS >= view.get_base_round()
-            && self.iter_expired_batches().next().is_none();
-        let batch_bytes = if is_effective { self.controller.get_batch_bytes(view) } else { 0 };
+        let batch_bytes =
+            if self.are_batches_ordered(view) { self.controller.get_batch_bytes(view) } else { 0 };
         batch_bytes.saturating_sub(self.relayed_bytes)
+    }
+
+    /// Returns false while this server skips rounds or its batches pass the GC round.
+    pub fn are_batches_ordered(&self, view: &View) -> bool {
+        view.get_own_round() + MAX_SKIPPED_ROUNDS >= view.get_base_round()
+            && self.iter_expired_batches().next().is_none()
     }
 
     /// Returns whether late own batches limit the next ones to less than half of the author rate.

@@ -2,7 +2,7 @@
 
 use crate::Timestamp;
 use crate::consensus::common::{Load, View};
-use rampart_types::{Committee, Round, ServerIndex, Vertex};
+use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
 use std::time::Duration;
 
 /// The waves for which a batch or an `ActivityRequest` ends the idle interval.
@@ -21,6 +21,8 @@ const AVERAGING_DURATION: Duration = Duration::from_millis(700);
 const LATE_BATCH_DIVISOR: usize = 16;
 /// A batch usually has its quorum in the next round or the one after it.
 const ACKNOWLEDGEMENT_ROUND_COUNT: u64 = 3;
+/// The rounds for which a peer's last batch shows its congestion. A congested server has a batch in few rounds.
+const CONGESTION_SAMPLE_ROUND_COUNT: u64 = 40;
 /// The rounds beyond a wave by which the last stored commit may precede the quorum round. It is usually 0 or 1.
 const MAX_COMMIT_LAG_ROUND_COUNT: u64 = 2;
 /// The time for which a high load or a delay keeps its interval, which bridges the phases of an attack.
@@ -37,6 +39,9 @@ pub struct LoadMeter {
     delayed_until: Timestamp,
     /// Whether most batches of a recent round lack their quorum.
     is_backlogged: bool,
+    /// The round of each author's last batch, and whether its quorum was late.
+    last_batches: Vec<(Round, bool)>,
+    are_peers_congested: bool,
     /// The round from which this server is idle, unless it has work of its own.
     active_until: Round,
     /// The same for the peers, as far as this server's requests and the batches of honest authors
@@ -54,6 +59,8 @@ impl LoadMeter {
             high_until: Timestamp::ZERO,
             delayed_until: Timestamp::ZERO,
             is_backlogged: false,
+            last_batches: vec![(Round(0), false); committee.get_size()],
+            are_peers_congested: false,
             active_until: Round(0),
             requested_until: Round(0),
         }
@@ -84,17 +91,25 @@ impl LoadMeter {
         let (round, committee) = (view.dag.get_quorum_round(), view.get_committee());
         let max_lag = view.get_parameters().wave_length + MAX_COMMIT_LAG_ROUND_COUNT;
         let batch_round = round - ACKNOWLEDGEMENT_ROUND_COUNT;
-        let authors = view.dag.get_round(batch_round).map(|it| it.batch_authors);
+        let authors =
+            view.dag.get_round(batch_round).map(|it| it.batch_authors).unwrap_or_default();
         let lacks_quorum = |author: &ServerIndex| {
             view.dag.count_acknowledgers(batch_round, *author) < committee.get_quorum()
         };
-        let late_count = authors.unwrap_or_default().iter().filter(lacks_quorum).count();
+        let late_authors: ServerSet = authors.iter().filter(lacks_quorum).collect();
+        let late_count = late_authors.len();
         // If most honest batches are late, an honest server that their quorum needs lags. Its cost for
-        // each round may exceed the interval, and its backlog would then grow without bound. Faulty
-        // authors can make their own `f` batches late, so those do not count toward the majority.
-        let batch_count = authors.unwrap_or_default().len();
-        let max_faulty = committee.get_max_faulty();
-        self.is_backlogged = late_count > max_faulty.max((batch_count + max_faulty) / 2);
+        // each round may exceed the interval, and its backlog would then grow without bound.
+        self.is_backlogged = is_honest_majority(committee, late_count, authors.len());
+        for author in authors.iter() {
+            self.last_batches[author.as_usize()] = (batch_round, late_authors.contains(author));
+        }
+        let samples = (view.get_other_servers().iter())
+            .map(|peer| self.last_batches[peer.as_usize()])
+            .filter(|(round, _)| *round + CONGESTION_SAMPLE_ROUND_COUNT > batch_round);
+        let (late_peer_count, peer_count) = samples
+            .fold((0, 0), |(late, total), (_, is_late)| (late + usize::from(is_late), total + 1));
+        self.are_peers_congested = is_honest_majority(committee, late_peer_count, peer_count);
         let light_interval = view.timing.get_config().light_round_interval;
         if round > stored_round + max_lag
             || view.timing.get_active_round_duration() > light_interval * 9 / 8
@@ -102,6 +117,11 @@ impl LoadMeter {
         {
             self.delayed_until = view.now + HOLD_DURATION;
         }
+    }
+
+    /// Returns whether the last batches of most honest peers were late, so that relays add no capacity.
+    pub fn are_peers_congested(&self) -> bool {
+        self.are_peers_congested
     }
 
     /// Suspends the idle interval for [`ACTIVE_WAVE_COUNT`] waves from `round`.
@@ -157,6 +177,13 @@ impl LoadMeter {
             false => Load::Idle,
         }
     }
+}
+
+/// Returns whether `count` of `total_count` authors are most of the honest ones. Faulty authors can
+/// make their own batches late, so `f` do not count.
+fn is_honest_majority(committee: Committee, count: usize, total_count: usize) -> bool {
+    let max_faulty = committee.get_max_faulty();
+    count > max_faulty.max((total_count + max_faulty) / 2)
 }
 
 fn compute_active_end(view: &View, round: Round) -> Round {
