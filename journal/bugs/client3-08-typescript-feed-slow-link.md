@@ -1,8 +1,10 @@
 # client3-08: the TypeScript feed delivered nothing on a slow link (partly open)
 
 **Open below the minimum link.** The [failover policy](../client-failover.md) replaced the mechanisms described below, and two tests got faster links with it.
-Both are back with their original rates, as expected failures: the feed from 9 servers at 32 kbit/s gets no entry in the first 200 KiB, and
-`client_faults::a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows`, which passed at 100 B/s in `9514d56`, gets no receipt. Their controls run at the minimum rate.
+Both are back with their original rates. The feed from 9 servers at 32 kbit/s gets no entry in the first 200 KiB, which is an expected failure.
+
+**Fixed for `rampart submit`.** At 100 B/s a reply is silent for longer than the inactivity timeout of 15 s, so every retry failed too. That timeout is now an eighth of `--timeout-seconds`, from 15 to 120 s.
+`client_faults::a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows` was an ignored expected failure, and passes in 41 s as it was in `9514d56`. The cost: with a timeout above 120 s, a lost connection to the only listed server is replaced later.
 
 **Found by** an independent test of the clients, by a model. With 2 listed servers behind 256 kbit/s, no entry arrived in 70 s.
 

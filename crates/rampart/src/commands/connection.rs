@@ -4,7 +4,8 @@ use crate::cluster::read_federation;
 use anyhow::Result;
 use clap::Args;
 use rampart_client::{
-    ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, race_requests,
+    ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, TransportConfig,
+    race_requests,
 };
 use rampart_types::{Federation, api::ReceiptVerifier};
 use std::{
@@ -12,6 +13,11 @@ use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
+
+/// A command's timeout divided by this is its inactivity timeout, so that it can repeat a silent request.
+const TIMEOUT_DIVISOR: u32 = 8;
+/// The limit on that inactivity timeout. A lost connection to the only server costs this long.
+const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Runs the first requests of a command without `--timeout-seconds`.
 pub(super) async fn retry_first_requests<T>(request: impl AsyncFn() -> Result<T>) -> Result<T> {
@@ -61,7 +67,27 @@ impl ConnectionArguments {
 
     /// Returns a client of the servers. Without `--genesis`, it asks them for the genesis.
     pub async fn connect(&self, retry_config: RetryConfig) -> Result<FederationClient> {
-        let servers = self.servers.clone();
+        self.connect_servers(self.servers.clone(), retry_config).await
+    }
+
+    /// Like [`Self::connect`], with an inactivity timeout that fits a command of `total_timeout`.
+    pub async fn connect_with_timeout(
+        &self,
+        total_timeout: Duration,
+        retry_config: RetryConfig,
+    ) -> Result<FederationClient> {
+        let mut config = TransportConfig::default();
+        config.reply_timeout =
+            (total_timeout / TIMEOUT_DIVISOR).clamp(config.reply_timeout, MAX_REPLY_TIMEOUT);
+        let servers = self.servers.iter().map(|server| server.clone_with_config(&config));
+        self.connect_servers(servers.collect::<Result<_, _>>()?, retry_config).await
+    }
+
+    async fn connect_servers(
+        &self,
+        servers: Vec<ServerClient>,
+        retry_config: RetryConfig,
+    ) -> Result<FederationClient> {
         let federation = match (self.trusted_federation.get(), &self.genesis_path) {
             (Some(federation), _) => federation.clone(),
             (None, Some(path)) => {

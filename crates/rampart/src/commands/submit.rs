@@ -152,7 +152,8 @@ async fn prepare_event(
         || RetryConfig { submit_timeout: deadline - Instant::now(), ..RetryConfig::default() };
     let body = arguments.body.unwrap_or_default().into_encoded_bytes();
     let prepare = async || {
-        let client = arguments.connection.connect(create_retry_config()).await?;
+        let client =
+            arguments.connection.connect_with_timeout(total_timeout, create_retry_config()).await?;
         let event = match (&signed_event, &account, arguments.kind) {
             (Some(event), ..) => {
                 let event = match event.to_event(&client.get_federation().id) {

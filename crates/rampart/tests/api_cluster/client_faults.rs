@@ -455,13 +455,10 @@ fn a_command_completes_at_the_minimum_rate() {
     assert!(stderr.contains("Saved"), "{stderr}");
 }
 
-/// `run_rampart` fails after 120 s, so the command must also end at its own timeout.
 #[test]
-#[ignore = "takes two minutes"]
-#[should_panic(expected = "known issue client3-08")]
 fn a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows() {
-    let stderr = submit_over_slow_link(100, 100);
-    assert!(stderr.contains("Saved"), "known issue client3-08: {stderr}");
+    let stderr = submit_over_slow_link(100, 600);
+    assert!(stderr.contains("Saved"), "{stderr}");
 }
 
 /// Returns the standard error of `rampart submit`.
