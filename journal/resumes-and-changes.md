@@ -27,6 +27,8 @@ Such a server cannot replay the plan. It has signed nothing that the plan could 
 
 The download before a resume has no later epoch to point to, so it uses the rule alone, and only after it has stalled. A server whose peers have the newer log behaves as before.
 
+The first fix passed all scripts, and still failed where the surviving log was pruned: a joiner accepted only a snapshot at or after its target, which was the lost transition. It now takes an earlier one in that state.
+
 A wrong guess: the first test of retired keys expected an empty log, and found one entry. With a log that short, the DAG probably still had the commit, so the server computed it. The tests now let the DAG pass the entry first.
 
 **Limit.** The rule needs `f + 1` of the larger member set. After four members have become ten, or most keys have been replaced, the operators must run `--discard-changes-after`.

@@ -9,6 +9,6 @@ Fixed. Independent tests by models found all three.
 **Fix.** A stalled download accepts certificates that `f + 1` of the newest members have signed. The steps refuse to void a known transition without `--discard-after`, and `finish` removes it.
 A running server removes one that its peers' certificates prove void, and writes the emptied chain. Where no proof can exist, `resume follow --discard-changes-after` removes it. See [the design](../resumes-and-changes.md).
 
-**Tests.** In `member_changes::resumes`: `a_resume_voids_an_addition_that_only_the_homes_know`, `a_restored_server_replaces_a_void_transition` and `operators_discard_a_change_that_has_retired_most_keys`, which also shows that retired keys alone supply no entry.
+**Tests.** In `member_changes::resumes`: `a_resume_voids_an_addition_that_only_the_homes_know`, `a_restored_server_replaces_a_void_transition`, `servers_join_a_pruned_log_that_ends_before_their_chain` and `operators_discard_a_change_that_has_retired_most_keys`, which also shows that retired keys alone supply no entry.
 
 **Cost.** That download starts 4 s late. No message or format changes.

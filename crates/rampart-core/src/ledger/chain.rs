@@ -220,6 +220,13 @@ impl ChainFetcher {
         effects.send(peer, LedgerMessage::Request(DataRequest::Transition(self.get_number() + 1)));
     }
 
+    /// Takes the target of the download. One beyond the last handover shows that its members have a log.
+    pub fn observe_target(&mut self, target: Option<Checkpoint>) {
+        let handover = self.chain.find_last_handover().map(|it| it.certificate.checkpoint);
+        self.lacks_current_source &=
+            target.map(|it| it.commit_index) <= handover.map(|it| it.commit_index);
+    }
+
     /// Returns whether a resume may be needed, because no peer has the log up to the last handover.
     pub fn lacks_current_source(&self) -> bool {
         self.lacks_current_source

@@ -1,6 +1,6 @@
 //! Resumes beside changes of members and keys (M13).
 
-use crate::federation::TestFederation;
+use crate::federation::{Load, TestFederation};
 use crate::support::command::CommandResult;
 use crate::support::mirror::save_event;
 use crate::support::wait_until;
@@ -62,13 +62,20 @@ fn lose_change(federation: &mut TestFederation, joiners: &[usize], options: &str
     position
 }
 
-/// Lets the founders download the log of founder 0, which ends at `position`, and resumes it.
-fn resume_first_log(federation: &mut TestFederation, position: u64) {
+/// Starts the founders, and waits until they have the log of founder 0, which has reached `position`.
+fn download_first_log(federation: &mut TestFederation, position: u64) {
     FOUNDERS.iter().for_each(|index| federation.start_server(*index));
-    let status = federation.wait_for_status(0, "committed_position", position);
-    for index in FOUNDERS {
-        federation.wait_for_status(index, "commit_index", status["commit_index"].clone());
-    }
+    wait_until("the founders have the same commit", || {
+        let statuses = FOUNDERS.map(|index| fetch_status(federation, index));
+        statuses.iter().all(|it| {
+            it["committed_position"].as_u64() >= Some(position)
+                && it["commit_index"] == statuses[0]["commit_index"]
+        })
+    });
+}
+
+fn resume_first_log(federation: &mut TestFederation, position: u64) {
+    download_first_log(federation, position);
     FOUNDERS.iter().for_each(|index| federation.kill(*index));
     FOUNDERS.iter().for_each(|index| _ = run_step(federation, *index, "export").expect_success());
     force_step(federation, 0, "plan").expect_success();
@@ -185,6 +192,24 @@ fn a_resume_voids_an_addition_that_only_the_homes_know() {
     wait_until("the home has no transition", || {
         federation.get_home(1).read_chain().unwrap().is_empty()
     });
+}
+
+#[test]
+fn servers_join_a_pruned_log_that_ends_before_their_chain() {
+    let mut federation = TestFederation::start_with(4, 5, |spec| {
+        let parameters = &mut spec.parameters;
+        (parameters.segment_bytes, parameters.stripe_entry_count) = (32 << 10, 64);
+        (parameters.replay_window, parameters.day_min_duration_ms) = (400, 600_000);
+        parameters.gc_depth = 20;
+        spec.config_overrides.insert("max_disk_bytes".into(), 1.into());
+    });
+    let load = Load::start_with_batches(federation.create_client(), 50);
+    wait_until("founder 0 prunes", || {
+        fetch_status(&federation, 0)["history"]["first_indexed_position"].as_u64() > Some(1)
+    });
+    load.stop();
+    let position = lose_change(&mut federation, &[4], &format_additions(&[4]));
+    download_first_log(&mut federation, position);
 }
 
 #[test]

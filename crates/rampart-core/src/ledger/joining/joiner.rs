@@ -91,6 +91,8 @@ pub(super) struct Joiner {
     pub is_far_behind: bool,
     /// A sealed position that the encoding can pass only with a later snapshot.
     pub blocked_position: Option<Position>,
+    /// Whether the target may be beyond every peer's log, so that a state before it must do.
+    pub is_target_unavailable: bool,
 }
 
 impl Joiner {
@@ -108,6 +110,7 @@ impl Joiner {
             next_check_at: None,
             is_far_behind: false,
             blocked_position: None,
+            is_target_unavailable: false,
         }
     }
 
@@ -126,7 +129,9 @@ impl Joiner {
     /// Takes a verified state, and returns whether it is recent enough.
     pub fn handle_state(&mut self, state: CertifiedState) -> bool {
         let commit_index = state.certificate.checkpoint.commit_index;
-        if !matches!(self.probe, Some(Probe::State(min_index)) if commit_index >= min_index) {
+        let Some(Probe::State(target_index)) = self.probe else { return false };
+        if commit_index < if self.is_target_unavailable { self.probed_index } else { target_index }
+        {
             return false;
         }
         let is_new = |digest: &Digest| {

@@ -115,6 +115,10 @@ impl Joining {
         self.joiner.blocked_position = position;
     }
 
+    pub fn set_target_unavailable(&mut self, is_unavailable: bool) {
+        self.joiner.is_target_unavailable = is_unavailable;
+    }
+
     /// Takes a solicited and verified state.
     pub fn handle_state(
         &mut self,

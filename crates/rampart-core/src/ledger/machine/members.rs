@@ -111,6 +111,8 @@ impl Ledger {
     /// Follows the blocks that this poll has appended. It must precede their `Configuration` report.
     pub(super) fn poll_membership(&mut self) -> Result<(), StoreError> {
         self.chain.poll(&mut self.log, &mut self.sources, &mut self.effects)?;
+        self.chain.observe_target(self.catch_up.get_target());
+        self.joining.set_target_unavailable(self.chain.lacks_current_source());
         self.publish_chain();
         self.update_peers();
         let is_polling_heads = self.is_polling_heads();
