@@ -6,7 +6,7 @@
 use crate::Home;
 use anyhow::{Context as _, Result};
 use rampart_client::ServerClient;
-use rampart_core::ledger::{DayRecordKey, HaltReason, LedgerStore};
+use rampart_core::ledger::{HaltReason, LedgerStore, remove_transitions};
 use rampart_types::{
     ChainRollback, CommitCertificate, ConfigurationChain, ConfigurationNumber, Epoch, Position,
     api::ConfigurationsReply,
@@ -56,13 +56,7 @@ impl VoidTransition {
         configurations.retain(|it| it.change.number < self.number);
         let configuration_number = ConfigurationNumber(configurations.len() as u32);
         home.write_chain(&ConfigurationsReply { configuration_number, configurations })?;
-        for key in (self.number.0..).map(|it| DayRecordKey::Transition(ConfigurationNumber(it))) {
-            if store.read_day_record(key)?.is_none() {
-                break;
-            }
-            store.write_day_record(key, &[])?;
-        }
-        Ok(())
+        Ok(remove_transitions(store, ConfigurationNumber(self.number.0 - 1))?)
     }
 }
 
