@@ -1,6 +1,12 @@
-# erase-01: sealing stops if every server erases an unsealed body
+# erase-01: sealing stopped if every server erased an unsealed body (fixed)
 
-- **Found by:** the design. It expects an order of the federation to make such a stub final, and orders were not built.
-- **Cause:** all members must encode equal bytes, so a stripe needs every body that is not dropped by a certified rule.
-- **Fix:** an enacted [order](../orders.md) makes the stub final. Sealing waits until then.
-- **Tests:** `withheld_bodies::sealing_continues_after_all_servers_have_erased_a_body`, and `orders::an_order_lets_sealing_continue_…` on real processes.
+- **Found by:** the design. An independent test by a model then showed it with default settings, which have no erasure policy.
+- **How it showed:** nothing was sealed or pruned any more, on any server. A handover waited for the same body.
+- **Cause:** all members must encode equal bytes, so a stripe needed every body that no certified rule drops.
+- **First fix:** an enacted [order](../orders.md) makes the stub final. That needs a policy and its keys.
+- **Fix:** members [seal the stub](../omitted-bodies.md) once no member supplies the body. `holding` does not wait for a body that the member's operator has erased.
+- **Cost:** a table that differs from the sealed one no longer halts its server, which replaces it. A different snapshot still does. No format changes.
+- **Still open (erase-05):** a liar that has the body can keep the tables apart. A new generation of an unsealed segment is not encoded again after a dispute.
+
+**Tests:** `omitted_bodies::*`, and on real processes `orders::sealing_continues_after_all_servers_*` and `pruning::a_handover_waits_for_no_unsealed_body_*`.
+`sealing::a_server_that_has_computed_another_seal_halts` altered a table's digest. It is now two tests: that server stores the sealed table, and one with another snapshot halts.

@@ -129,14 +129,20 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
         address: handle.get_config().public_address.as_ref().map(ToString::to_string),
         highest_version: MAX_PROTOCOL_VERSION,
     };
-    // The version alone matters only for a vote, so it does not take a new log's first positions.
+    let sealing = handle.get_ledger_status().sealing.clone();
+    let is_announced = |it: &rampart_types::Member| {
+        state.get_announcement(&it.identity_key).is_some_and(|it| it.address.is_none())
+    };
+    // The version alone matters only for a vote and for a seal without an erased body, so it does not
+    // take a new log's first positions.
     let is_due = announcement.address.is_some()
         || handle.get_label().day > rampart_types::Day(0)
         || !state.get_proposals().is_empty()
+        || sealing.error.is_some()
+        || members.iter().any(is_announced)
         || state.get_announcement(&member.identity_key).is_some();
     let announcement =
         state.find_missing_announcement(&member.identity_key, &announcement).filter(|_| is_due);
-    let sealing = handle.get_ledger_status().sealing.clone();
     let seals = sealing
         .iter_attested_seals()
         .filter_map(|seal| state.find_missing_seal_record(&member.identity_key, seal));

@@ -16,6 +16,7 @@ mod followers;
 mod halting;
 mod live_audit;
 mod network;
+mod omitted_bodies;
 mod pruning;
 mod repair;
 mod replay_keys;

@@ -7,11 +7,12 @@ use rampart_testbed::simulator::Simulation;
 use rampart_types::{ErasureTarget, ServerIndex};
 
 #[test]
-#[should_panic(expected = "known issue doc-07")]
 fn an_order_is_sealed_in_a_segment_with_a_lost_stripe() {
     let is_sealed = |is_stripe_lost: bool| -> TestResult<bool> {
         let mut simulation =
             Simulation::new(create_pruning_scenario(4).with_erasure_policy(0, 10))?;
+        // Simulated servers announce no version.
+        simulation.change_protocol_version(9);
         wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
         let entries = simulation.get_checker().get_entries().iter();
         let target = entries.filter_map(ErasureTarget::from_entry).next().unwrap();
@@ -24,5 +25,5 @@ fn an_order_is_sealed_in_a_segment_with_a_lost_stripe() {
         Ok(simulation.get_disk(ServerIndex(0)).open_file("shard-0-0").is_err())
     };
     assert!(is_sealed(false).unwrap(), "control");
-    assert!(is_sealed(true).unwrap(), "known issue doc-07: the shards keep the erased body");
+    assert!(is_sealed(true).unwrap(), "the shards keep the erased body");
 }

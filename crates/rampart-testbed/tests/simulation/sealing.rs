@@ -1,6 +1,7 @@
 //! Shards, snapshots and seals under load and faults (H1, H2, N1).
 
 use crate::support::*;
+use rampart_core::ledger::snapshot::SnapshotStore;
 use rampart_storage::Disk;
 use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, Violation, run_scenario};
 use rampart_types::{Committee, GENESIS_PROTOCOL_VERSION, Position, ServerIndex};
@@ -121,11 +122,31 @@ fn nothing_is_sealed_with_too_few_shard_stores_and_changes_still_pass() -> TestR
 }
 
 #[test]
-fn a_server_that_has_computed_another_seal_halts() -> TestResult {
+fn a_server_that_has_computed_another_table_stores_the_sealed_one() -> TestResult {
     let (mut simulation, index) = crash_before_record(4)?;
     let store = simulation.get_shard_store(ServerIndex(2));
     let mut stored = store.read_table(index, Position(0)).unwrap().unwrap();
+    let expected = stored.clone();
     stored.seal.table_digest.0[0] ^= 1;
+    store.write_table(&stored).unwrap();
+    simulation.start_server(ServerIndex(2))?;
+    wait_for_seals(&mut simulation, index + 2)?;
+    simulation.converge()?;
+    assert_eq!(store.read_table(index, Position(0)).unwrap(), Some(expected));
+    assert!(simulation.decode_segment(build_set([0, 2]), index));
+    Ok(())
+}
+
+#[test]
+fn a_server_that_has_computed_another_snapshot_halts() -> TestResult {
+    let (mut simulation, index) = crash_before_record(4)?;
+    let store = simulation.get_shard_store(ServerIndex(2));
+    let snapshots = SnapshotStore(store.tables.clone());
+    let mut manifest = snapshots.read_manifest(index).unwrap().unwrap();
+    manifest.day = manifest.day + 1;
+    snapshots.write_manifest(&manifest).unwrap();
+    let mut stored = store.read_table(index, Position(0)).unwrap().unwrap();
+    stored.seal.manifest_digest = manifest.compute_digest();
     store.write_table(&stored).unwrap();
     simulation.start_server(ServerIndex(2))?;
     match simulation.run_until("server 2 halts", |_| false) {

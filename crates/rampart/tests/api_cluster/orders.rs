@@ -308,8 +308,9 @@ async fn an_approved_order_withholds_a_body_from_clients_and_mirrors_until_it_is
 }
 
 #[tokio::test]
-async fn an_order_lets_sealing_continue_after_all_servers_have_erased_a_body() {
-    let cluster = start_cluster(1, 1500);
+async fn sealing_continues_after_all_servers_have_erased_a_body_and_an_order_makes_its_stub_final()
+{
+    let cluster = start_cluster(0, 3_600_000);
     let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
     for server in 0..4 {
         cluster.wait_for_position(server, entry.position).await;
@@ -317,11 +318,7 @@ async fn an_order_lets_sealing_continue_after_all_servers_have_erased_a_body() {
             .run(&format!("erase --home server-{server} --position {}", entry.position))
             .expect_success();
     }
-    cluster.save_events(&cluster.sign_votes(0..200)).await;
-    wait_until("sealing waits for the body", || {
-        cluster.get_json(0, "/v1/status").body.to_string().contains("sealing_delayed")
-    });
-    assert_eq!(cluster.get_json(0, "/v1/status").body["history"]["sealed_segment_count"], 0);
+    cluster.seal_position(entry.position, &[0, 1, 2, 3]).await;
     cluster.order_erasure(entry.position);
     cluster.seal_position(entry.position + 200, &[0, 1, 2, 3]).await;
     wait_until("no file has the body", || find_copies(cluster.get_directory()).is_empty());

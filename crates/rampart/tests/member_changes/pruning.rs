@@ -73,3 +73,16 @@ fn every_receipt_and_entry_outlasts_all_founders_although_some_vanish_and_all_se
     federation.kill(13);
     federation.run_as(13, "audit").expect_success();
 }
+
+#[test]
+fn a_handover_waits_for_no_unsealed_body_that_all_members_have_erased() {
+    let federation = TestFederation::start(5, 5);
+    let receipt = crate::support::mirror::save_event(&federation.cluster, &federation.urls[0]);
+    let position = rampart_types::Position(receipt["entry"]["position"].as_u64().unwrap());
+    for index in 0..5 {
+        federation.wait_for_position(index, position);
+        federation.run_as(index, &format!("erase --position {position}")).expect_success();
+    }
+    federation.pass_proposal(&[0, 1, 2, 3], "--remove server-4 --set min_member_count=4");
+    federation.wait_for_status(4, "role", "removed");
+}

@@ -118,6 +118,15 @@ impl SealState {
             .map(Ballot::OutdatedStripe)
     }
 
+    /// Returns whether the segment of `seal` has an open vote for it, and one for another seal.
+    pub fn is_disputed(&self, seal: &Seal) -> bool {
+        let votes = self.find_ballot(seal, 1).and_then(|ballot| self.votes.get(&ballot));
+        votes.is_some_and(|votes| {
+            let digest = seal.compute_digest();
+            (1..votes.len()).contains(&votes.values().filter(|vote| **vote == digest).count())
+        })
+    }
+
     /// Returns the first positions of the sealed stripes whose segments may get a new seal.
     pub fn list_resealed_stripes(&self) -> Vec<Position> {
         let stripes = self.outdated_stripes.range(..=self.get_sealed_size());

@@ -2,7 +2,7 @@
 
 use crate::Context;
 use crate::ledger::StoreError;
-use crate::ledger::sealing::{Goal, HistoryStores};
+use crate::ledger::sealing::{Goal, HistoryStores, is_omission_supported};
 use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
 use std::{collections::BTreeSet, io};
 
@@ -118,7 +118,7 @@ pub(super) fn check_next_shards(
 }
 
 /// Reads the next unsealed entries of `first..=last`, and returns the last position up to which they
-/// have every body that E2 requires.
+/// have every body that E2 requires, except those that this server's operator has erased.
 pub(super) fn check_unsealed_entries(
     (context, stores): (&Context, &HistoryStores),
     goal: &Goal,
@@ -128,7 +128,10 @@ pub(super) fn check_unsealed_entries(
     let entries = Entry::decode_all_with_stubs(&context.federation.id, first, bytes)
         .map_err(|error| StoreError::Io(format!("stored {error}")))?;
     let policy = goal.control_state.get_body_policy();
-    Ok(first - 1 + entries.iter().take_while(|it| !policy.is_withheld(it)).count() as u64)
+    let may_omit = is_omission_supported(&goal.control_state);
+    let is_complete =
+        |it: &&Entry| !policy.is_withheld(it) || (may_omit && stores.log.is_erased(&it.get_id()));
+    Ok(first - 1 + entries.iter().take_while(is_complete).count() as u64)
 }
 
 /// Returns whether all chunks of the newest sealed snapshot are intact, or nothing is sealed.

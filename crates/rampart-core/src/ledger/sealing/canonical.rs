@@ -1,6 +1,7 @@
 //! The form of an entry that all members encode, whatever each has stored (H2).
 
 use rampart_types::{BodyPolicy, Entry, Position};
+use std::collections::BTreeSet;
 
 /// The entry at this position lacks a body that its stripe must have.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -20,4 +21,15 @@ pub(in crate::ledger) fn encode_canonical_entry(
         _ => entry.encode_into(buffer),
     }
     Ok(())
+}
+
+/// Like [`encode_canonical_entry`], but the stubs at `omitted_positions` need no body (E6).
+pub(super) fn encode_entry_or_omit_body(
+    entry: &Entry,
+    (policy, omitted_positions): (&BodyPolicy, &BTreeSet<Position>),
+    buffer: &mut Vec<u8>,
+) -> Result<(), MissingBody> {
+    encode_canonical_entry(entry, policy, buffer).or_else(|error| {
+        omitted_positions.contains(&entry.position).then(|| entry.encode_into(buffer)).ok_or(error)
+    })
 }

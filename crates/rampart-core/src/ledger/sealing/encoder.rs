@@ -1,11 +1,12 @@
 //! Turns entries into fragments, stripe tables and snapshots. It does no I/O and takes no lock.
 
 use super::StoredTable;
-use super::canonical::{MissingBody, encode_canonical_entry};
+use super::canonical::{MissingBody, encode_entry_or_omit_body};
 use crate::ledger::snapshot::{SnapshotBuilder, SnapshotManifest};
 use rampart_types::fragments::{FragmentSet, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{Digest, Entry, Parameters, Position, Seal, StripeRow, StripeTable};
+use std::collections::BTreeSet;
 
 /// What a complete stripe adds to the stores, besides the snapshot's chunks.
 pub(super) struct EncodedStripe {
@@ -64,11 +65,11 @@ impl SegmentEncoder {
         )
     }
 
-    /// Adds the next `entries` of one stripe, up to the first one without its body. If they complete
-    /// the stripe, returns its fragments with `indexes`.
+    /// Adds the next `entries` of one stripe, up to the first one that lacks its body and is not at
+    /// one of `omitted_positions`. If they complete the stripe, returns its fragments with `indexes`.
     pub fn add_entries(
         &mut self,
-        entries: &[Entry],
+        (entries, omitted_positions): (&[Entry], &BTreeSet<Position>),
         indexes: &[u16],
     ) -> Result<Option<EncodedStripe>, MissingBody> {
         let mut added_count = 0;
@@ -79,7 +80,7 @@ impl SegmentEncoder {
                 policy = state.get_body_policy();
             }
             if !self.is_draft {
-                encode_canonical_entry(entry, &policy, &mut self.stripe)?;
+                encode_entry_or_omit_body(entry, (&policy, omitted_positions), &mut self.stripe)?;
             }
             self.snapshot.add_entry(entry);
             self.counted_bytes += entry.count_segment_bytes();

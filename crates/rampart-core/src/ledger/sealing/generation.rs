@@ -1,12 +1,12 @@
 //! Computes the table and the shard of a segment's new generation from those of an earlier one (E5).
 
-use super::canonical::encode_canonical_entry;
-use super::worker::SealingError;
+use super::canonical::encode_entry_or_omit_body;
+use super::worker::{SealingError, check_table_difference};
 use super::{HistoryStores, ShardReader, ShardWriter, StoredTable};
 use rampart_types::fragments::encode_stripe;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{BodyPolicy, Entry, Position, StripeRow};
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, io, ops::RangeInclusive};
 
 /// The size of the stripes whose fragments one step copies.
 const MAX_COPIED_BYTES: u64 = 8 << 20;
@@ -89,6 +89,19 @@ impl GenerationBuilder {
         entries.iter().filter(|entry| self.policy.is_withheld(entry)).cloned().collect()
     }
 
+    /// Returns whether the base generation has omitted a body of the next stripe's `entries` (E6).
+    pub fn has_omitted_body(&self, entries: &[Entry]) -> bool {
+        let count_bytes =
+            |entry: &Entry| match self.policy.drops_body_in_generation(entry, self.base_generation)
+            {
+                true => entry.to_stub().get_encoded_length() as u64,
+                false => entry.count_segment_bytes(),
+            };
+        let row = self.stored.table.rows[self.row_index];
+        row.is_encoded()
+            && entries.iter().map(count_bytes).sum::<u64>() != u64::from(row.byte_count)
+    }
+
     /// Copies the verified fragments of the next unchanged stripes.
     pub fn copy_stripes(&mut self) -> Result<(), SealingError> {
         let (mut end, mut byte_count) = (self.row_index, 0);
@@ -110,8 +123,12 @@ impl GenerationBuilder {
         Ok(())
     }
 
-    /// Encodes the `entries` of [`Self::get_required_stripe`].
-    pub fn encode_stripe(&mut self, entries: &[Entry]) -> Result<(), SealingError> {
+    /// Encodes the `entries` of [`Self::get_required_stripe`], with stubs at `omitted_positions`.
+    pub fn encode_stripe(
+        &mut self,
+        entries: &[Entry],
+        omitted_positions: &BTreeSet<Position>,
+    ) -> Result<(), SealingError> {
         let (row, mut frontier) =
             (&mut self.stored.table.rows[self.row_index], MerkleFrontier::default());
         frontier.extend(&Entry::compute_leaf_hashes(entries));
@@ -119,7 +136,9 @@ impl GenerationBuilder {
             return Err(SealingError::WrongRoot(self.stored.seal.segment_index));
         }
         let mut stripe = Vec::new();
-        entries.iter().try_for_each(|it| encode_canonical_entry(it, &self.policy, &mut stripe))?;
+        entries.iter().try_for_each(|it| {
+            encode_entry_or_omit_body(it, (&self.policy, omitted_positions), &mut stripe)
+        })?;
         let (fragment_root, fragments) = encode_stripe(&stripe, self.shard.get_indexes());
         (row.fragment_root, row.byte_count) = (fragment_root, stripe.len() as u32);
         self.shard.append_stripe(&fragments)?;
@@ -127,24 +146,51 @@ impl GenerationBuilder {
         Ok(())
     }
 
-    /// Leaves out the stripe of [`Self::get_required_stripe`]. `sealed` is the table of the new generation.
-    pub fn skip_stripe(&mut self, sealed: &StoredTable) -> Result<(), SealingError> {
+    /// Leaves out the stripe of [`Self::get_required_stripe`], and returns the index of its row. That
+    /// row comes from `sealed`, the table of the segment's latest seal.
+    pub fn skip_stripe(&mut self, sealed: &StoredTable) -> Result<usize, SealingError> {
+        let position = self.get_stripe(self.row_index).start().0;
+        tracing::warn!(
+            position,
+            "no source has this stripe; the new generation of the shard lacks it"
+        );
         self.stored.table.rows[self.row_index] = sealed.table.rows[self.row_index];
         self.shard.append_lost_stripe(&sealed.table, self.row_index)?;
         (self.row_index, self.is_row_damaged) = (self.row_index + 1, false);
-        Ok(())
+        Ok(self.row_index - 1)
     }
 
-    /// Durably stores the shard, and then the table.
+    /// Durably stores the shard, and then the table, unless a quorum has sealed another table.
     pub fn store_generation(mut self, stores: &HistoryStores) -> Result<(), SealingError> {
         self.stored.seal.table_digest = self.stored.table.compute_digest();
         let seal = self.stored.seal;
         let certified = stores.log.find_seal(seal.first_position);
-        if certified.is_some_and(|it| it.generation == seal.generation && it != seal) {
-            return Err(SealingError::Mismatch(seal.segment_index));
+        if let Some(certified) =
+            certified.filter(|it| it.generation == seal.generation && *it != seal)
+        {
+            return check_table_difference(&seal, &certified);
         }
         stores.shards.record_generation(&self.stored, &self.policy)?;
         self.shard.commit_shard()?;
         Ok(stores.shards.write_table(&self.stored)?)
     }
+}
+
+/// Like [`super::ShardStore::has_intact_shard`], but ignores the stripes of `skipped_row_indexes`.
+pub(super) fn has_other_stripes(
+    stores: &HistoryStores,
+    stored: &StoredTable,
+    indexes: &[u16],
+    skipped_row_indexes: &[usize],
+) -> io::Result<bool> {
+    if skipped_row_indexes.is_empty() {
+        return stores.shards.has_intact_shard(stored, indexes);
+    }
+    let Some(shard) = stores.shards.open_shard(stored)? else { return Ok(false) };
+    for row_index in (0..stored.table.rows.len()).filter(|it| !skipped_row_indexes.contains(it)) {
+        if shard.read_stripes(row_index..row_index + 1)?[0].is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(indexes.iter().all(|it| shard.get_indexes().binary_search(it).is_ok()))
 }

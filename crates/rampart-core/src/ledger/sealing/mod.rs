@@ -4,6 +4,7 @@
 mod canonical;
 mod encoder;
 mod generation;
+mod omission;
 mod resealer;
 mod resealing_worker;
 mod seal_scanner;
@@ -12,6 +13,7 @@ mod shard_store;
 mod worker;
 
 pub(super) use canonical::encode_canonical_entry;
+pub(super) use omission::is_omission_supported;
 pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
@@ -23,7 +25,7 @@ use super::snapshot::{BaseError, LogBase, Snapshot, SnapshotManifest, SnapshotSt
 use super::{DiskUsage, StoreError};
 use bytes::Bytes;
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
+use rampart_types::{CertifiedState, Digest, Entry, EventId, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
 /// The synced part of the log, for any thread. [`super::LedgerStore`] describes the reads.
@@ -91,6 +93,9 @@ pub trait SharedLog: Send + Sync {
     /// Durably makes such a segment the first of the log, if it ends before the first position. All
     /// its entries must be verified, and its table prepended.
     fn attach_segment(&self, seal: &Seal) -> Result<(), StoreError>;
+
+    /// See [`super::LedgerStore::is_erased`].
+    fn is_erased(&self, id: &EventId) -> bool;
 
     fn get_log_size(&self) -> Position;
 

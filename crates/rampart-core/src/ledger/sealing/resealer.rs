@@ -1,5 +1,6 @@
 //! Starts the jobs that seal the new generations of segments after an erasure (E5).
 
+use super::omission::OmissionRule;
 use super::resealing_worker::{Input, ResealingWorker};
 use super::sealer::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use super::worker::{Goal, SealingError};
@@ -72,6 +73,7 @@ pub(in crate::ledger) struct Resealer {
     retry_at: Option<Timestamp>,
     retry_delay: Duration,
     body_poll: Option<BodyPoll>,
+    omission_rule: OmissionRule,
     stripe_deadline: Option<Timestamp>,
 }
 
@@ -90,6 +92,7 @@ impl Resealer {
             retry_at: None,
             retry_delay: MIN_RETRY_DELAY,
             body_poll: None,
+            omission_rule: OmissionRule::new(member_id),
             stripe_deadline: None,
         }
     }
@@ -122,6 +125,7 @@ impl Resealer {
             }
             _ if self.retry_at.is_none() && !worker.has_tasks() => {
                 (self.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
+                self.omission_rule.reset_timeout();
             }
             _ => {}
         }
@@ -150,17 +154,20 @@ impl Resealer {
     ) -> bool {
         let Some(worker) = &mut self.worker else { return false };
         match &mut worker.input {
-            Input::None | Input::Unavailable => true,
+            Input::None | Input::Unavailable { .. } => true,
             Input::SealedStripe(position) => {
                 if let Some(stripe) = fetcher.request_stripe(*position) {
+                    // A body that one generation has omitted stays omitted.
+                    let stubs = stripe.entries.iter().filter(|entry| entry.is_stub());
+                    worker.omitted_positions = stubs.map(|entry| entry.position).collect();
                     worker.input = Input::Entries(stripe.entries.clone(), Vec::new());
                     return true;
                 }
                 let deadline = *self.stripe_deadline.get_or_insert(effects.now + STRIPE_TIMEOUT);
-                let has_expired =
-                    fetcher.is_stripe_lost(*position) || effects.check_deadline(deadline);
+                let is_lost = fetcher.is_stripe_lost(*position);
+                let has_expired = is_lost || effects.check_deadline(deadline);
                 if has_expired {
-                    worker.input = Input::Unavailable;
+                    worker.input = Input::Unavailable { is_lost };
                 }
                 has_expired
             }
@@ -174,13 +181,17 @@ impl Resealer {
                         ServerSet::EMPTY,
                     ));
                 }
-                self.body_poll.take_if(|poll| {
+                let ended_poll = self.body_poll.take_if(|poll| {
                     for entry in poll.take_found_entries() {
                         let index = (entry.position.0 - entries[0].position.0) as usize;
                         entries[index] = entry;
                     }
                     poll.poll(sources, effects)
                 });
+                if let Some(poll) = ended_poll {
+                    worker.omitted_positions =
+                        self.omission_rule.select_positions(&poll, (log, sources), effects.now);
+                }
                 self.body_poll.is_none()
             }
         }

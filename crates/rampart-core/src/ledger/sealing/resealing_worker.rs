@@ -1,6 +1,7 @@
 //! The steps that bring the shards of segments to the generations of the enacted orders (E5).
 
-use super::generation::GenerationBuilder;
+use super::generation::{GenerationBuilder, has_other_stripes};
+use super::omission::is_omission_supported;
 use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
 use super::{HistoryStores, StoredTable};
 use rampart_types::{BodyPolicy, ConfigurationNumber, Entry, FederationId, Position, Seal};
@@ -19,15 +20,19 @@ struct Task {
     /// The generations of orders that a resume has voided, and that `seal` has replaced since.
     void_generations: BTreeSet<Position>,
     has_started_builder: bool,
+    /// The stripes of which the builder has stored no fragments.
+    skipped_row_indexes: Vec<usize>,
 }
 
 /// What the next stripe of the builder lacks.
 pub(super) enum Input {
     None,
-    /// The stripe at this position is pruned or lacks a body. Fragments reproduce it in both cases.
+    /// The stripe at this position is pruned, or has other bodies on this disk than in its seal.
     SealedStripe(Position),
-    /// No peer has supplied that stripe.
-    Unavailable,
+    /// No peer has supplied that stripe. See [`crate::ledger::history::StripeFetcher::is_stripe_lost`].
+    Unavailable {
+        is_lost: bool,
+    },
     /// The stripe's entries, and those of them whose bodies peers must supply.
     Entries(Vec<Entry>, Vec<Entry>),
 }
@@ -40,6 +45,8 @@ pub(super) struct ResealingWorker {
     /// That of the first task.
     builder: Option<GenerationBuilder>,
     pub input: Input,
+    /// The positions of the stubs in `input` that are encoded without their bodies (E6).
+    pub omitted_positions: BTreeSet<Position>,
     /// The revision of the shard store, and the certified generations, for which its listing has
     /// shown no replaced shard. Any other plan lists it again.
     clean_listing: Option<(Option<u64>, Vec<Position>)>,
@@ -75,6 +82,7 @@ impl ResealingWorker {
             tasks: VecDeque::new(),
             builder: None,
             input: Input::None,
+            omitted_positions: BTreeSet::new(),
             clean_listing: None,
             attested_seals: Vec::new(),
         }
@@ -155,6 +163,7 @@ impl ResealingWorker {
                 shard_generations: stored_shards.remove(&seal.segment_index).unwrap_or_default(),
                 void_generations: BTreeSet::new(),
                 has_started_builder: false,
+                skipped_row_indexes: Vec::new(),
             };
             if is_sealed && task.shard_generations.iter().any(|it| !task.is_enacted(*it, &policy)) {
                 task.void_generations = shards.list_replaced_generations(&seal)?;
@@ -224,7 +233,7 @@ impl ResealingWorker {
         let mut intact_seal = None;
         if !indexes.is_empty() {
             if let Some(stored) = self.read_table(&task, generation)?
-                && self.stores.shards.has_intact_shard(&stored, indexes)?
+                && has_other_stripes(&self.stores, &stored, indexes, &task.skipped_row_indexes)?
             {
                 intact_seal = Some(stored.seal);
             } else if !std::mem::replace(&mut task.has_started_builder, true)
@@ -262,34 +271,42 @@ impl ResealingWorker {
         goal: &Goal,
     ) -> Result<(), SealingError> {
         let input = std::mem::replace(&mut self.input, Input::None);
+        let omitted_positions = std::mem::take(&mut self.omitted_positions);
         let generation =
             goal.control_state.get_body_policy().find_generation(builder.get_positions());
         if generation != builder.get_generation() {
             self.tasks[0].has_started_builder = false;
+            self.tasks[0].skipped_row_indexes.clear();
             return Ok(());
         }
         match (builder.get_required_stripe(), input) {
             (None, _) if builder.is_complete() => return builder.store_generation(&self.stores),
             (None, _) => builder.copy_stripes()?,
-            (Some(_), Input::Entries(entries, _)) => builder.encode_stripe(&entries)?,
-            // Only a certified table has the row of a stripe that this server cannot encode.
-            (Some(_), Input::Unavailable) if generation != self.tasks[0].seal.generation => {
+            (Some(_), Input::Entries(entries, _)) => {
+                builder.encode_stripe(&entries, &omitted_positions)?
+            }
+            // Other members may encode the stripe. A lost one keeps its row in the new generation.
+            (Some(_), Input::Unavailable { is_lost })
+                if generation != self.tasks[0].seal.generation
+                    && !(is_lost && is_omission_supported(&goal.control_state)) =>
+            {
                 return Ok(());
             }
             // The other stripes must outlast the removal of the earlier generation.
-            (Some(_), Input::Unavailable) => {
+            (Some(_), Input::Unavailable { .. }) => {
                 let seal = self.tasks[0].seal;
                 let Some(sealed) = self.stores.shards.read_sealed_table(&seal)? else {
                     self.tasks.pop_front();
                     return Err(SealingError::NoGeneration(seal.segment_index));
                 };
-                builder.skip_stripe(&sealed)?
+                self.tasks[0].skipped_row_indexes.push(builder.skip_stripe(&sealed)?)
             }
             (Some(positions), _) => {
                 let (first, result) = (*positions.start(), self.read_entries(positions));
                 let stubs = result.as_ref().map(|it| builder.list_blocking_stubs(it));
-                self.input = match stubs.ok().filter(|it| it.is_empty() || !self.tasks[0].is_sealed)
-                {
+                let is_complete = stubs.as_ref().is_ok_and(Vec::is_empty)
+                    && result.as_ref().is_ok_and(|it| !builder.has_omitted_body(it));
+                self.input = match stubs.ok().filter(|_| is_complete || !self.tasks[0].is_sealed) {
                     Some(stubs) => Input::Entries(result?, stubs),
                     None if self.tasks[0].is_sealed => Input::SealedStripe(first),
                     None => return result.map(drop),

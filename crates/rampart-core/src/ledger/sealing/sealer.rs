@@ -1,6 +1,7 @@
 //! Starts the jobs of sealing on the ledger's thread, and reports their results.
 
 use super::HistoryStores;
+use super::omission::{DisputeTimer, OmissionRule};
 use super::worker::{Goal, SealingError, SealingWorker};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
@@ -93,6 +94,8 @@ pub(in crate::ledger) struct Sealer {
     busy_since: Option<Timestamp>,
     /// Fetches the bodies for which the worker waits.
     body_poll: Option<BodyPoll>,
+    omission_rule: OmissionRule,
+    dispute_timer: DisputeTimer,
     /// The position of the last body or corrupt entry that has stopped a step.
     missing_position: Position,
     /// Whether the last step has found no snapshot to continue from.
@@ -125,6 +128,8 @@ impl Sealer {
             max_idle_lag: context.federation.get_parameters().replay_window / 2,
             busy_since: None,
             body_poll: None,
+            omission_rule: OmissionRule::new(member_id),
+            dispute_timer: DisputeTimer::default(),
             missing_position: Position(0),
             lacks_snapshot: false,
             is_skipping: false,
@@ -234,13 +239,20 @@ impl Sealer {
             self.body_poll =
                 Some(BodyPoll::new(log.get_federation_id(), timeout, stubs, ServerSet::EMPTY));
         }
-        self.body_poll.take_if(|poll| {
+        let ended_poll = self.body_poll.take_if(|poll| {
             for entry in poll.take_found_entries() {
                 worker.fetched_entries.insert(entry.position, entry);
                 self.retry_at = effects.now;
             }
             poll.poll(sources, effects)
         });
+        if let Some(poll) = ended_poll {
+            for position in self.omission_rule.select_positions(&poll, (log, sources), effects.now)
+            {
+                worker.omitted_positions.insert(position);
+                self.retry_at = effects.now;
+            }
+        }
     }
 
     /// Starts the next job, if one is due. A dormant federation seals nothing (M12).
@@ -265,7 +277,9 @@ impl Sealer {
         self.is_skipping = storage.is_full
             && storage.pruning_wait.is_some()
             && newest_seal.is_some_and(|it| encoded_size + 1 < it.first_position);
-        let Some(worker) = &self.worker else { return };
+        let Some(worker) = &mut self.worker else { return };
+        worker.is_review_requested |=
+            self.dispute_timer.poll(control_state, &worker.attested_seals, effects);
         let enacted_count = control_state.get_orders().count_enacted_targets();
         let counts = (enacted_count, control_state.get_seals().get_seal_count());
         if std::mem::replace(&mut self.certified_counts, counts) != counts {
@@ -277,6 +291,7 @@ impl Sealer {
         if !worker.has_input() && !worker.is_transfer_due(&goal) {
             // The others may have sealed the segment that has failed.
             (self.busy_since, self.status.error) = (None, None);
+            self.omission_rule.reset_timeout();
         } else if effects.check_deadline(self.retry_at)
             && let Some(mut worker) = self.worker.take()
         {

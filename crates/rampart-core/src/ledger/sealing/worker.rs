@@ -2,6 +2,7 @@
 
 use super::canonical::MissingBody;
 use super::encoder::{EncodedStripe, SegmentEncoder};
+use super::omission::{build_withdrawal, has_erased_body};
 use super::seal_scanner::SealScanner;
 use super::{HistoryStores, ShardWriter};
 use crate::ledger::StoreError;
@@ -11,7 +12,8 @@ use bytes::Bytes;
 use rampart_types::{
     ConfigurationNumber, Entry, EntryError, Federation, MemberId, Position, Seal, StripeRow,
 };
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
 
 /// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
 pub const KEPT_SNAPSHOT_COUNT: u64 = 16;
@@ -45,6 +47,19 @@ pub(super) enum SealingError {
     NoSnapshot,
     #[error("the certified seal of segment {0} differs from the one that this server has computed")]
     Mismatch(u64),
+}
+
+/// Fails unless the unequal seals `own` and `certified` differ only in their tables. An omitted body (E6)
+/// has that effect, and shard repair then stores the certified table and its fragments.
+pub(super) fn check_table_difference(own: &Seal, certified: &Seal) -> Result<(), SealingError> {
+    if (Seal { table_digest: certified.table_digest, ..*own }) != *certified {
+        return Err(SealingError::Mismatch(own.segment_index));
+    }
+    tracing::warn!(
+        segment_index = own.segment_index,
+        "a quorum has sealed another stripe table; replacing this server's"
+    );
+    Ok(())
 }
 
 /// The certified state that a step works toward.
@@ -119,6 +134,10 @@ pub(super) struct SealingWorker {
     pub blocking_stubs: Vec<Entry>,
     /// The complete entries that peers have sent for such stubs. No file gets them (E6).
     pub fetched_entries: BTreeMap<Position, Entry>,
+    /// The positions of such stubs that are encoded without their bodies.
+    pub omitted_positions: BTreeSet<Position>,
+    /// Whether the next transfer looks for erased bodies in the first unsealed segment.
+    pub is_review_requested: bool,
     /// Grows with each stored table, and with each change of the recorded seals.
     pub revision: u64,
 }
@@ -137,6 +156,8 @@ impl SealingWorker {
             attested_seals: Vec::new(),
             blocking_stubs: Vec::new(),
             fetched_entries: BTreeMap::new(),
+            omitted_positions: BTreeSet::new(),
+            is_review_requested: false,
             revision: 0,
         }
     }
@@ -165,6 +186,8 @@ impl SealingWorker {
             || self.is_check_due(progress, goal)
             || self.is_read_due(progress, goal)
             || self.is_scan_due(progress, goal)
+            || self.is_review_requested
+            || self.is_withdrawal_counted(goal)
     }
 
     /// Returns whether the next entry is stored. An installed snapshot can have skipped it.
@@ -238,9 +261,10 @@ impl SealingWorker {
             self.fetched_entries.get(&entry.position).inspect(|it| entry.clone_from(it));
         }
         let indexes = progress.shard.as_ref().map_or(&[][..], ShardWriter::get_indexes);
-        let result = encoder.add_entries(&entries, indexes);
+        let result = encoder.add_entries((&entries, &self.omitted_positions), indexes);
         let log_size = encoder.get_log_size();
         self.fetched_entries.retain(|position, _| *position > log_size);
+        self.omitted_positions.retain(|position| *position > log_size);
         entries.retain(|entry| entry.position > log_size && entry.is_stub());
         self.blocking_stubs = entries;
         progress.is_blocked = result.is_err();
@@ -250,8 +274,9 @@ impl SealingWorker {
 
     /// Stores the last output, checks an unsealed segment, and reads the next input.
     pub fn transfer_data(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        self.review_attested_seal(goal)?;
         let mut progress = match self.progress.take().filter(|it| self.is_continued(it)) {
-            Some(progress) if !self.can_skip_segment(&progress)? => progress,
+            Some(progress) if !self.can_skip_segment(&progress, goal)? => progress,
             _ => self.restore_progress()?,
         };
         self.store_output(&mut progress, goal)?;
@@ -304,11 +329,49 @@ impl SealingWorker {
         Ok(())
     }
 
-    /// Returns whether the encoding is blocked or too slow, and a downloaded snapshot covers its segment.
-    fn can_skip_segment(&mut self, progress: &Progress) -> Result<bool, StoreError> {
+    /// Returns whether this member has withdrawn its vote, and the certified state shows that.
+    fn is_withdrawal_counted(&self, goal: &Goal) -> bool {
+        let (state, configuration) = (&goal.control_state, goal.control_state.get_configuration());
+        self.attested_seals.first().zip(goal.member_id).is_some_and(
+            |(&(number, seal), member_id)| {
+                let member = configuration.members.iter().find(|it| it.id == member_id);
+                (number, seal.segment_index) == (configuration.number, goal.get_sealed_count())
+                    && seal == build_withdrawal(seal, member_id)
+                    && member.is_some_and(|it| {
+                        state.find_missing_seal_record(&it.identity_key, (number, seal)).is_none()
+                    })
+            },
+        )
+    }
+
+    /// Withdraws a disputed vote if an erased body may be the reason, and then encodes its segment again.
+    fn review_attested_seal(&mut self, goal: &Goal) -> Result<(), SealingError> {
+        let is_requested = std::mem::take(&mut self.is_review_requested);
+        // After a seal, no check may be due that removes it.
+        self.attested_seals
+            .retain(|it| !is_requested || it.1.segment_index >= goal.get_sealed_count());
+        let Some((&(_, seal), member_id)) = self.attested_seals.first().zip(goal.member_id) else {
+            return Ok(());
+        };
+        if self.is_withdrawal_counted(goal) {
+            (self.progress, self.damaged_index) = (None, Some(seal.segment_index));
+            self.attested_seals.remove(0);
+            self.omitted_positions.clear();
+        } else if is_requested
+            && let Some(stored) = self.stores.shards.read_sealed_table(&seal)?
+            && has_erased_body((&self.federation.id, &self.stores), &stored, goal)?
+        {
+            self.attested_seals[0].1 = build_withdrawal(seal, member_id);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the encoding is blocked or too slow, and a sealed snapshot covers its segment.
+    fn can_skip_segment(&mut self, progress: &Progress, goal: &Goal) -> Result<bool, StoreError> {
         if std::mem::take(&mut self.is_skip_requested) || progress.is_blocked {
             let indexes = self.stores.snapshots.list_snapshots()?;
-            for index in indexes.range(progress.encoder.snapshot.get_segment_index()..).rev() {
+            let indexes = indexes.range(progress.encoder.snapshot.get_segment_index()..);
+            for index in indexes.rev().filter(|it| **it < goal.get_sealed_count()) {
                 if self.stores.read_base_snapshot(*index)?.is_some() {
                     return Ok(true);
                 }
@@ -375,7 +438,7 @@ impl SealingWorker {
         Ok(snapshots.remove_snapshots(sealed_count.saturating_sub(KEPT_SNAPSHOT_COUNT))?)
     }
 
-    /// Fails if this server has computed another seal for the same entries.
+    /// Removes the shard if this server has computed another seal for the same entries.
     fn compare_seal(&self, seal: &Seal) -> Result<(), SealingError> {
         match self.stores.shards.read_table(seal.segment_index, seal.generation)? {
             Some(own)
@@ -383,7 +446,8 @@ impl SealingWorker {
                     && own.table.rows.iter().all(StripeRow::is_encoded)
                     && self.stores.is_table_of_log(&own)? =>
             {
-                Err(SealingError::Mismatch(seal.segment_index))
+                check_table_difference(&own.seal, seal)?;
+                Ok(self.stores.shards.remove_shard(seal.segment_index, seal.generation)?)
             }
             _ => Ok(()),
         }

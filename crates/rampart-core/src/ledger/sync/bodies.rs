@@ -78,6 +78,11 @@ impl BodyPoll {
         std::mem::take(&mut self.found_entries)
     }
 
+    /// Iterates over the stubs without a body so far, each with the peers that have sent it.
+    pub fn iter_missing_bodies(&self) -> impl Iterator<Item = (&Entry, ServerSet)> {
+        self.stubs.values().map(|(stub, senders)| (stub, *senders))
+    }
+
     /// Asks further peers. Returns whether all bodies are found, or all peers have been asked.
     pub fn poll(&mut self, sources: &mut Sources, effects: &mut Effects) -> bool {
         let peers = sources.get_reachable();

@@ -77,6 +77,8 @@ pub(in crate::ledger) struct Sources {
     pub(super) hedges_early: bool,
     /// Whether the download never ends, so that its requests rotate over many sources.
     pub(super) is_follower: bool,
+    /// The peer indexes of the newest members, this server's own included.
+    pub members: ServerSet,
     /// Selects the peers that are asked for withheld bodies.
     pub random: rand_chacha::ChaCha8Rng,
 }
@@ -104,6 +106,7 @@ impl Sources {
             newly_excluded_peers: ServerSet::EMPTY,
             hedges_early: false,
             is_follower: false,
+            members: committee.iter().collect(),
             random: rand::SeedableRng::seed_from_u64(seed ^ 2),
         }
     }

@@ -8,7 +8,7 @@ use rampart_core::ledger::sealing::{HistoryStores, ShardStore, SharedLog};
 use rampart_core::ledger::snapshot::{BaseError, LogBase, SnapshotManifest};
 use rampart_core::ledger::{DiskUsage, ObjectStore, StoreError};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{CertifiedState, Digest, Entry, Position, Seal, StripeTable};
+use rampart_types::{CertifiedState, Digest, Entry, EventId, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
 
 impl LogStore {
@@ -129,6 +129,10 @@ impl SharedLog for LogReader {
     fn attach_segment(&self, seal: &Seal) -> Result<(), StoreError> {
         self.log.guard_write(|| Ok(()))?;
         Ok(self.log.attach_segment(seal)?)
+    }
+
+    fn is_erased(&self, id: &EventId) -> bool {
+        self.log.withheld.is_erased(id)
     }
 
     fn get_log_size(&self) -> Position {

@@ -1,0 +1,207 @@
+//! Sealing without a body that all members have erased (E6), and without a lost stripe (E5).
+
+use crate::control::sign_record;
+use crate::federation::*;
+use crate::withheld_bodies::{has_bytes, sign_with_body};
+use rampart_storage::Disk;
+use rampart_types::api::{DiskLimit, PruningWait};
+use rampart_types::crypto::AccountSigner;
+use rampart_types::{
+    Announcement, Entry, ErasureTarget, EventKind, MAX_PROTOCOL_VERSION, Record, encode,
+};
+use std::time::Duration;
+
+const BODY: [u8; 100] = [b'e'; 100];
+const POLICY_ACCOUNT: u64 = 101;
+
+/// Returns four members of this release, and an entry with [`BODY`] in an incomplete stripe.
+fn commit_body() -> (TestFederation, Entry) {
+    let mut federation = TestFederation::start_with(4, 4, |parameters| {
+        parameters.stripe_entry_count = 16;
+        let key = AccountSigner::for_test_account(POLICY_ACCOUNT).get_account_key();
+        parameters.erasure_keys = vec![key];
+        parameters.erasure_grace_days = Some(0);
+    });
+    let members = federation.federation.configuration.members.clone();
+    let announcements = members.iter().enumerate().map(|(server, member)| {
+        let announcement = Announcement {
+            member_id: member.id,
+            address: None,
+            highest_version: MAX_PROTOCOL_VERSION,
+        };
+        sign_record(&federation, server, &Record::Announce(announcement))
+    });
+    federation.commit(&announcements.collect::<Vec<_>>());
+    let event = sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &BODY);
+    let entry = federation.commit(&[event]).remove(0);
+    (federation, entry)
+}
+
+impl TestFederation {
+    fn erase_body(&mut self, servers: std::ops::Range<usize>, entry: &Entry) {
+        for server in &mut self.network.servers[servers] {
+            server.erased_events = [(entry.get_id(), entry.position)].into();
+            let maintenance = &server.process.as_ref().unwrap().maintenance;
+            maintenance.set_erased_events(server.erased_events.clone()).unwrap();
+        }
+        self.network.run_for(Duration::from_secs(1));
+    }
+
+    /// Commits the missing `seal` records of all running servers once a second.
+    fn commit_seal_records(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.network.run_for(Duration::from_secs(1));
+            let state = self.network.get_process(0).control_state.clone().unwrap();
+            let mut events = Vec::new();
+            for server in self.network.list_running() {
+                let key = state.get_configuration().members[server].identity_key;
+                let seals = self.network.get_process(server).status.sealing.iter_attested_seals();
+                let records = seals.filter_map(|seal| state.find_missing_seal_record(&key, seal));
+                events.extend(records.map(|record| sign_record(self, server, &record)));
+            }
+            self.commit(&events);
+        }
+    }
+
+    /// Enacts an order for the entry after `entry`, which is in the same stripe.
+    fn order_next_erasure(&mut self, entry: &Entry) {
+        self.order_erasure(&self.read_log(0)[entry.position.0 as usize]);
+    }
+
+    fn order_erasure(&mut self, entry: &Entry) {
+        let targets = Vec::from_iter(ErasureTarget::from_entry(entry));
+        let body = encode(&Record::Order(targets.clone()));
+        let order = sign_with_body(self, POLICY_ACCOUNT, EventKind::Control, &body);
+        self.commit(&[order, sign_record(self, 1, &Record::Enact(targets))]);
+    }
+
+    fn count_seals(&self) -> u64 {
+        self.network.get_process(0).control_state.as_ref().unwrap().get_seals().get_seal_count()
+    }
+
+    /// All servers must keep running, have all shards, and serve the stub of `entry` once it is pruned.
+    #[track_caller]
+    fn verify_pruned_stub(&mut self, entry: &Entry) {
+        self.seal_segments(24);
+        for server in 0..4 {
+            self.wait_for_shards(server);
+            self.set_disk_limit(server, DiskLimit::Bytes(1));
+            self.wait_for_pruning(server, PruningWait::Retention);
+        }
+        for server in 0..4 {
+            assert!(self.get_log(server).get_first_position() > entry.position);
+            assert!(self.can_serve_entries(server, &[entry.to_stub()]));
+            assert!(!has_bytes(self, server, &BODY));
+        }
+    }
+}
+
+#[test]
+fn sealing_and_pruning_continue_after_all_members_have_erased_a_body() {
+    let (mut federation, entry) = commit_body();
+    federation.erase_body(0..4, &entry);
+    federation.commit_votes(3, 100);
+    federation.commit_seal_records(3);
+    assert!(federation.get_sealed_count() > 0);
+    federation.verify_pruned_stub(&entry);
+}
+
+#[test]
+fn members_that_have_encoded_a_body_before_its_erasure_agree_with_the_others() {
+    let (mut federation, entry) = commit_body();
+    federation.commit_votes(1, 30);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.erase_body(0..4, &entry);
+    // A start encodes the incomplete segment again.
+    (0..2).for_each(|server| federation.network.restart(server));
+    federation.commit_votes(3, 100);
+    federation.commit_seal_records(5);
+    assert_eq!(federation.get_sealed_count(), 0);
+    federation.commit_seal_records(15);
+    assert!(federation.get_sealed_count() > 0);
+    federation.verify_pruned_stub(&entry);
+}
+
+#[test]
+fn a_quorum_waits_for_an_absent_member_with_the_body_which_then_follows_its_seal() {
+    let (mut federation, entry) = commit_body();
+    federation.erase_body(0..3, &entry);
+    federation.network.stop(3);
+    federation.commit_votes(3, 100);
+    federation.commit_seal_records(55);
+    assert_eq!(federation.get_sealed_count(), 0);
+    federation.commit_seal_records(30);
+    assert!(federation.get_sealed_count() > 0);
+    federation.network.start(3);
+    federation.set_target(3);
+    federation.network.run_for(Duration::from_secs(3));
+    assert_eq!(federation.read_log(3)[entry.position.0 as usize - 1], entry);
+    federation.order_next_erasure(&entry);
+    federation.commit_seal_records(3);
+    assert_eq!(federation.count_seals(), federation.get_sealed_count() + 1);
+    assert!(federation.network.get_process(3).halt_reason.is_none());
+    assert_eq!(federation.network.get_process(3).status.storage.missing_shard_count, 0);
+}
+
+#[test]
+fn one_member_with_the_body_keeps_it_in_all_shards() {
+    let (mut federation, entry) = commit_body();
+    federation.erase_body(1..4, &entry);
+    federation.seal_segments(24);
+    federation.set_disk_limit(0, DiskLimit::Bytes(1));
+    federation.wait_for_pruning(0, PruningWait::Retention);
+    assert!(federation.get_log(0).get_first_position() > entry.position);
+    assert!(federation.can_serve_entries(0, &[entry]));
+}
+
+#[test]
+fn an_order_for_another_body_of_the_stripe_is_sealed_before_and_after_the_first_seal() {
+    for is_sealed in [false, true] {
+        let (mut federation, entry) = commit_body();
+        federation.erase_body(0..4, &entry);
+        federation.commit_votes(1, if is_sealed { 300 } else { 1 });
+        federation.commit_seal_records(3);
+        assert_eq!(federation.get_sealed_count() > 0, is_sealed);
+        federation.order_next_erasure(&entry);
+        federation.commit_votes(1, 300);
+        federation.commit_seal_records(5);
+        assert!(federation.get_sealed_count() > 0);
+        assert_eq!(federation.count_seals(), federation.get_sealed_count() + u64::from(is_sealed));
+    }
+}
+
+#[test]
+fn a_lost_stripe_blocks_no_new_generation() {
+    let (mut federation, entry) = commit_body();
+    federation.seal_segments(24);
+    let entries = federation.read_log(0);
+    for server in 0..4 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+    }
+    // The byte is in the first stripe, after the header. One shard decodes nothing.
+    (1..4)
+        .for_each(|server| federation.network.servers[server].disk.flip_bit("shard-0-0", 8 * 500));
+    let other_entry = &entries[20];
+    for target in [other_entry, &entry] {
+        let seal_count = federation.count_seals() - federation.get_sealed_count();
+        federation.order_erasure(target);
+        federation.commit_seal_records(20);
+        assert_eq!(federation.count_seals() - federation.get_sealed_count(), seal_count + 1);
+    }
+    for server in 0..4 {
+        assert!(
+            federation.network.servers[server]
+                .disk
+                .list_files()
+                .unwrap()
+                .keys()
+                .filter(|it| it.starts_with("shard-0-"))
+                .count()
+                == 1
+        );
+        assert!(federation.can_serve_entries(server, &[other_entry.to_stub()]));
+        assert!(federation.can_serve_entries(server, &entries[32..]));
+    }
+    assert!(!(0..4).any(|server| has_bytes(&federation, server, &BODY)));
+}
