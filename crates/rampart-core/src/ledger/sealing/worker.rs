@@ -122,8 +122,8 @@ pub(super) struct SealingWorker {
     pub is_skip_requested: bool,
     /// The next restoration uses no snapshot from this segment on.
     damaged_index: Option<u64>,
-    /// The segment that is being encoded again. The stored ones after it stay as they are, because
-    /// this member may have attested to them.
+    /// The segment that is being encoded again. The stored ones after it stay as they are if they
+    /// take votes, because this member may have attested to them.
     repeated_index: Option<u64>,
     /// Whether the stores have failed the check that is due. Reads then go first, because old reads
     /// and repairs need the later seals.
@@ -285,6 +285,7 @@ impl SealingWorker {
             .repeated_index
             .take_if(|it| *it < progress.encoder.snapshot.get_segment_index())
             .is_some()
+            && goal.control_state.count_open_segments() > 1
         {
             // The next transfer continues from the newest snapshot.
             return Ok(());
