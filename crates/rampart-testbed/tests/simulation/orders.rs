@@ -275,6 +275,60 @@ fn an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event() {
     assert!(name.is_none(), "known issue erase-04: {name:?} has the body");
 }
 
+/// Saves an event at `server`, and calls `leave_dag` while its round is recent. Returns a file of
+/// `server` that has the body 30 s after its order is enacted.
+fn find_copy_after_leaving(
+    scenario: Scenario,
+    server: ServerIndex,
+    leave_dag: impl FnOnce(&mut Simulation) -> TestResult,
+) -> TestResult<Option<String>> {
+    let mut simulation = start_simulation(scenario.with_erasure_policy(0, 10))?;
+    simulation.run_for(Duration::from_secs(3))?;
+    let id = simulation.submit_sized_event(server, Some(100)).unwrap().get_id();
+    simulation
+        .run_until("the event is saved", |it| it.get_checker().find_position(&id).is_some())?;
+    let entries = simulation.get_checker().get_entries();
+    let entry = entries.iter().find(|it| it.get_id() == id).unwrap().clone();
+    leave_dag(&mut simulation)?;
+    assert!(simulation.find_body_copy(server, &entry).is_some());
+    simulation.submit_order(ServerIndex(1), &[ErasureTarget::from_entry(&entry).unwrap()], 2);
+    wait_for_enactment(&mut simulation)?;
+    let is_follower =
+        |it: &Simulation| it.get_view(server).is_some_and(|it| it.consensus.is_follower);
+    let was_follower = is_follower(&simulation);
+    for _ in 0..30 {
+        simulation.run_for(Duration::from_secs(1))?;
+        assert_eq!(is_follower(&simulation), was_follower);
+    }
+    Ok(simulation.find_body_copy(server, &entry))
+}
+
+#[test]
+fn an_erased_body_leaves_the_write_ahead_log_of_a_follower() -> TestResult {
+    let name = find_copy_after_leaving(create_scenario(4), ServerIndex(0), |simulation| {
+        simulation.set_cpu_shortage(build_set(0..1), true);
+        Ok(simulation.run_until("server 0 follows", |it| get_view(it, 0).consensus.is_follower)?)
+    })?;
+    assert_eq!(name, None);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue doc-05")]
+fn an_erased_body_leaves_the_disk_of_a_removed_server() {
+    let mut scenario = create_scenario(5);
+    scenario.member_changes = Some(MemberChanges::new(5));
+    let parameters = &mut scenario.parameters;
+    (parameters.min_member_count, parameters.day_min_duration_ms) = (Some(4), 3000);
+    parameters.gc_depth = 200;
+    let name = find_copy_after_leaving(scenario, ServerIndex(4), |simulation| {
+        simulation.change_members(build_set(0..4));
+        Ok(simulation.run_until("the change is activated", |it| it.get_members().len() == 4)?)
+    });
+    let name = name.unwrap();
+    assert!(name.is_none(), "known issue doc-05: {name:?} has the body");
+}
+
 /// Removes one of five members during a backlog of seals. Returns the number of segments that are
 /// sealed between the activation of that change and the completion of its assignment.
 fn count_seals_during_handover(reseals_segment: bool) -> TestResult<u64> {
