@@ -417,7 +417,7 @@ impl Ledger {
             )?;
         }
         self.repair.poll(log, (sources, &mut self.history.fetcher), effects)?;
-        self.body_fetcher.poll(log, sources, effects)?;
+        self.body_fetcher.poll(log, (sources, &mut self.history.fetcher), effects)?;
         sources.members = self.membership.get_directory().get_members().collect_peers();
         self.sealer.fetch_bodies(log, sources, effects);
         log.rebuild_replay_set(effects)?;

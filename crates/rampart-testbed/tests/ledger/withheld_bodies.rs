@@ -273,6 +273,26 @@ fn a_provisional_stub_gets_its_body_after_a_restart_once_a_peer_has_it() {
 }
 
 #[test]
+fn an_archive_decodes_a_body_that_all_peers_have_pruned_after_an_undo() {
+    use rampart_types::api::{DiskLimit, PruningWait};
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    federation.commit_votes(1, POSITION.0 as usize - 1);
+    let [event, _] = sign_events(&federation);
+    federation.commit(std::slice::from_ref(&event));
+    federation.seal_segments(24);
+    set_erased(&mut federation, 0, &event, true);
+    for server in 1..4 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+        assert!(federation.get_log(server).get_first_position() > POSITION);
+    }
+    assert_eq!(is_stub(&federation, 0), Some(true));
+    set_erased(&mut federation, 0, &event, false);
+    federation.network.run_for(Duration::from_secs(30));
+    assert_eq!(is_stub(&federation, 0), Some(false));
+}
+
+#[test]
 fn an_erased_body_does_not_return_with_a_new_disk() {
     let (mut federation, [event, _]) = create_log(4);
     set_erased(&mut federation, 2, &event, true);

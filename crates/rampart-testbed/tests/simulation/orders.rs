@@ -276,7 +276,7 @@ fn an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event() {
 }
 
 /// Saves an event at `server`, and calls `leave_dag` while its round is recent. Returns a file of
-/// `server` that has the body 30 s after its order is enacted.
+/// `server` that still has the body 30 s after its order is enacted.
 fn find_copy_after_leaving(
     scenario: Scenario,
     server: ServerIndex,
@@ -298,7 +298,11 @@ fn find_copy_after_leaving(
     let was_follower = is_follower(&simulation);
     for _ in 0..30 {
         simulation.run_for(Duration::from_secs(1))?;
+        // A follower tries to vote again from time to time, which must not be what removes the body.
         assert_eq!(is_follower(&simulation), was_follower);
+        if simulation.find_body_copy(server, &entry).is_none() {
+            break;
+        }
     }
     Ok(simulation.find_body_copy(server, &entry))
 }

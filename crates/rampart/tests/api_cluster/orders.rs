@@ -400,3 +400,22 @@ async fn a_returning_server_serves_no_body_before_it_has_the_orders_of_its_absen
     let (page, ()) = tokio::join!(server.get_entries(entry.position, 1), resume_peers);
     assert_eq!(page.unwrap().body.entries, [JsonEntry::from(&entry.to_stub())]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue erase-05")]
+async fn a_server_without_peers_serves_no_body_of_an_order_that_it_has_missed() {
+    let mut cluster = start_cluster(7, 3_600_000);
+    let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
+    cluster.wait_for_position(3, entry.position).await;
+    cluster.kill(3);
+    cluster.order_erasure(entry.position);
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.start_server(3);
+    let server = cluster.connect_server(3);
+    while server.get_status().await.is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let reply = cluster.get_json(3, &format!("/v1/entries?from={}&limit=1", entry.position));
+    let body = &reply.body["entries"][0]["event"]["body"];
+    assert!(body.is_null(), "known issue erase-05: the server serves {body}");
+}

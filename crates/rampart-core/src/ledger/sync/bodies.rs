@@ -5,6 +5,7 @@ use super::peer_poll::{EntryReply, PeerPoll};
 use crate::Timestamp;
 use crate::ledger::StoreError;
 use crate::ledger::effects::Effects;
+use crate::ledger::history::StripeFetcher;
 use crate::ledger::log::{Log, ignore_read_error};
 use crate::link::Backoff;
 use rampart_types::{
@@ -16,6 +17,8 @@ use std::{collections::BTreeMap, time::Duration};
 const MAX_POLLED_POSITION_COUNT: u64 = 64;
 /// The first pause after a pass that leaves bodies missing, in request timeouts. It doubles five times.
 const FIRST_PAUSE_TIMEOUT_COUNT: u32 = 4;
+/// The request timeouts for which one pass waits for the stripes of one poll's stubs.
+const DECODING_TIMEOUT_COUNT: u32 = 30;
 
 /// Fetches the bodies of verified stubs into memory.
 pub(in crate::ledger) struct BodyPoll {
@@ -178,10 +181,23 @@ impl ChunkCompletion {
     }
 }
 
+/// Replaces the stored stubs of the complete `entries`.
+fn store_bodies(log: &mut Log, mut entries: Vec<Entry>) -> Result<(), StoreError> {
+    if entries.is_empty() {
+        return Ok(());
+    }
+    entries.sort_by_key(|entry| entry.position);
+    let positions = log.store.repair_entries(&entries)?;
+    log.store.set_bodies_missing(&positions, false)
+}
+
 /// Keeps requesting the bodies of the stored provisional stubs, in passes over their positions.
 #[derive(Default)]
 pub(in crate::ledger) struct BodyFetcher {
     poll: Option<BodyPoll>,
+    /// The ascending stubs that the last poll has left, and the deadline for their sealed stripes.
+    sealed_stubs: Vec<Entry>,
+    decoding_deadline: Timestamp,
     /// Where the pass continues.
     next_position: Position,
     has_pass_failed: bool,
@@ -202,26 +218,65 @@ impl BodyFetcher {
     pub fn poll(
         &mut self,
         log: &mut Log,
-        sources: &mut Sources,
+        (sources, fetcher): (&mut Sources, &mut StripeFetcher),
         effects: &mut Effects,
     ) -> Result<(), StoreError> {
+        if self.decode_bodies(log, fetcher, effects)? {
+            return Ok(());
+        }
         // The ledger polls at least once a second, so a pause needs no timer.
         if self.poll.is_none() && effects.now >= self.next_pass_at {
             self.start_poll(log, sources.get_request_timeout(), effects)?;
         }
         let Some(poll) = &mut self.poll else { return Ok(()) };
-        let mut entries = poll.take_found_entries();
-        if !entries.is_empty() {
-            entries.sort_by_key(|entry| entry.position);
-            let positions = log.store.repair_entries(&entries)?;
-            log.store.set_bodies_missing(&positions, false)?;
-        }
+        store_bodies(log, poll.take_found_entries())?;
         if poll.poll(sources, effects) {
             self.has_pass_failed |= !poll.stubs.is_empty();
+            // A peer that has pruned the entry sends nothing, although it serves the body (H4).
+            let min_sender_count =
+                sources.count_sources(log.get_committee(), |it| it.get_weak_quorum());
+            let (stores, policy) = (log.store.get_history_stores(), log.get_body_policy());
+            let is_sealed =
+                |position| stores.as_ref().is_some_and(|it| it.log.find_seal(position).is_some());
+            self.sealed_stubs = (std::mem::take(&mut poll.stubs).into_values())
+                .filter(|(stub, senders)| {
+                    senders.len() < min_sender_count && is_sealed(stub.position)
+                })
+                .map(|(stub, _)| stub)
+                .filter(|stub| !sources.is_mirror() || policy.find_order(stub).is_none())
+                .collect();
+            self.decoding_deadline =
+                effects.now + DECODING_TIMEOUT_COUNT * sources.get_request_timeout();
             self.poll = None;
             effects.schedule_poll(effects.now);
         }
         Ok(())
+    }
+
+    /// Takes the bodies of `sealed_stubs` from their stripes, and returns whether it still waits for one.
+    fn decode_bodies(
+        &mut self,
+        log: &mut Log,
+        fetcher: &mut StripeFetcher,
+        effects: &mut Effects,
+    ) -> Result<bool, StoreError> {
+        while let Some(stub) = self.sealed_stubs.first() {
+            let Some(stripe) = fetcher.request_stripe(stub.position) else {
+                if !effects.check_deadline(self.decoding_deadline) {
+                    return Ok(true);
+                }
+                self.sealed_stubs.clear();
+                break;
+            };
+            let positions = stripe.get_positions();
+            let stubs = self.sealed_stubs.extract_if(.., |it| positions.contains(&it.position));
+            let entries = stubs.filter_map(|stub| {
+                let entry = &stripe.entries[(stub.position.0 - positions.start().0) as usize];
+                (!entry.is_stub() && entry.to_stub() == stub).then(|| entry.clone())
+            });
+            store_bodies(log, entries.collect())?;
+        }
+        Ok(false)
     }
 
     /// Starts the poll for the next positions, or ends the pass.
