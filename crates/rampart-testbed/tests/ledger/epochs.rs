@@ -1,9 +1,11 @@
 //! A federation whose resume has voided certified entries.
 
 use crate::federation::{DAY_DURATION, DAY_ITERATIONS, TestFederation};
+use crate::serving::corrupt_event;
 use rampart_core::ledger::{AccountRules, DayRecordKey, EpochStart, HaltReason, LedgerStore};
 use rampart_core::protocol::{LedgerMessage, LogChunk, Payload};
 use rampart_storage::{LogStore, StorageConfig, open_storage};
+use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::day_proof::{DayProver, compute_next_seed};
 use rampart_types::{Day, Epoch, Federation, Position};
 use std::{sync::Arc, time::Duration};
@@ -82,6 +84,29 @@ fn joiner_stores_no_voided_entries_although_their_certificate_is_valid() {
     });
     expect_catch_up(&mut resumed);
     assert_eq!(resumed.network.get_process(3).status.counters.invalid_reply_count, 1);
+}
+
+#[test]
+fn a_server_with_a_damaged_block_that_all_peers_have_pruned_joins_a_later_epoch() {
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    federation.commit_votes(1, 1);
+    let damaged_entry = federation.commit(&federation.create_votes(1)).remove(0);
+    federation.commit_votes(1, 1);
+    federation.network.stop(3);
+    corrupt_event(&federation.network.servers[3].disk, damaged_entry.get_event().unwrap());
+    federation.seal_segments(24);
+    for server in 0..2 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+    }
+    federation.network.stop(2);
+    let mut resumed = start_epoch(federation);
+    resumed.network.start(3);
+    assert_eq!(resumed.get_stored_index(3), 1);
+    resumed.set_target(3);
+    resumed.network.run_for(Duration::from_secs(60));
+    assert_eq!(resumed.get_stored_index(3), Epoch(1).get_start_index().0);
+    assert_eq!(resumed.read_log(3)[1], damaged_entry);
 }
 
 #[test]

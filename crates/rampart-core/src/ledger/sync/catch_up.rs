@@ -109,9 +109,9 @@ impl CatchUp {
         }
     }
 
-    /// Returns the checkpoint that the log must reach, unless the download ends at an anchor first.
+    /// Returns the checkpoint that the log must reach. The download may end at an anchor first.
     pub fn get_target(&self) -> Option<Checkpoint> {
-        self.target.as_ref().filter(|_| self.anchor.is_none()).map(|target| target.checkpoint)
+        self.target.as_ref().map(|target| target.checkpoint)
     }
 
     /// Checks that a quorum of this epoch has certified a peer's `state`.
@@ -338,8 +338,13 @@ impl CatchUp {
     /// Replaces the download when the log reaches its anchor or needs one.
     fn update_anchor(&mut self, log: &Log) -> Result<(), StoreError> {
         let head_index = log.get_head().commit_index;
-        let is_reached = self.anchor.take_if(|it| LogHead::from(&*it).commit_index <= head_index);
+        // A snapshot replaces the entries up to the anchor, which all peers may have pruned.
+        let has_base = log.get_pending_base_size().is_some();
+        self.searched_index.take_if(|_| has_base);
+        let is_reached =
+            self.anchor.take_if(|it| has_base || LogHead::from(&*it).commit_index <= head_index);
         let is_search_due = self.anchor.is_none()
+            && !has_base
             && !log.has_reached_epoch()
             && !log.is_reattaching
             && self.searched_index.replace(head_index) != Some(head_index);
