@@ -93,8 +93,7 @@ pub fn open_storage(
     // A crashed process may have left directory changes that are visible but not durable.
     disk.sync_directory()?;
     remove_temporary_objects(&*disk, &["shard-", "table-", "snapshot-", "chunk-"])?;
-    let files = disk.list_files()?;
-    let is_new = files.contains_key(NEW_SERVER_FILE_NAME);
+    let is_new = !disk.list_names(&|it| it == NEW_SERVER_FILE_NAME)?.is_empty();
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(seed));
     secret.write(&*disk)?;
     let (mut wal, mut wal_contents) =
@@ -170,7 +169,7 @@ fn recover_read_only_log(
 ) -> Result<RecoveredLog, OpenError> {
     let disk = Arc::new(ZeroFillDisk::new(disk));
     check_format_file(&*disk, federation)?;
-    let is_new = disk.list_files()?.contains_key(NEW_SERVER_FILE_NAME);
+    let is_new = !disk.list_names(&|it| it == NEW_SERVER_FILE_NAME)?.is_empty();
     // Each segment's header has its salt too.
     let secret = DirectorySecret::read(&*disk)?.unwrap_or(DirectorySecret::new(&[0; 32]));
     let config = StorageConfig::default();

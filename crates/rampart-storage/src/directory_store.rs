@@ -32,13 +32,10 @@ fn is_temporary_name(name: &str) -> bool {
 
 /// Removes the unfinished objects of earlier processes whose names start with one of `prefixes`.
 pub fn remove_temporary_objects(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
-    let is_selected = |name: &String| {
+    let is_selected = |name: &str| {
         is_temporary_name(name) && prefixes.iter().any(|prefix| name.starts_with(prefix))
     };
-    disk.list_files()?
-        .into_keys()
-        .filter(is_selected)
-        .try_for_each(|it| remove_file_if_present(disk, &it))
+    disk.list_names(&is_selected)?.iter().try_for_each(|it| remove_file_if_present(disk, it))
 }
 
 /// Creates a file that no other writer of `name` uses, and returns it with its name. A start removes
@@ -103,12 +100,7 @@ impl ObjectStore for DirectoryStore {
     }
 
     fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
-        Ok(self
-            .0
-            .list_files()?
-            .into_keys()
-            .filter(|name| name.starts_with(prefix) && !is_temporary_name(name))
-            .collect())
+        self.0.list_names(&|name| name.starts_with(prefix) && !is_temporary_name(name))
     }
 }
 

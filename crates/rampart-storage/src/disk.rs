@@ -2,6 +2,9 @@
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
+/// Selects files by name.
+pub type NameFilter<'a> = &'a dyn Fn(&str) -> bool;
+
 /// One flat directory. Creations, renames and removals are durable only after
 /// [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
@@ -24,6 +27,17 @@ pub trait Disk: Send + Sync {
 
     /// Returns the name and length of every file.
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>>;
+
+    /// Like [`Self::list_files`], but reads the lengths only of the names that `is_selected` accepts.
+    /// A data directory gains two permanent files with each segment.
+    fn list_selected_files(&self, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
+        Ok(self.list_files()?.into_iter().filter(|it| is_selected(&it.0)).collect())
+    }
+
+    /// Like [`Self::list_selected_files`], but reads no length.
+    fn list_names(&self, is_selected: NameFilter) -> io::Result<Vec<String>> {
+        Ok(self.list_selected_files(is_selected)?.into_keys().collect())
+    }
 
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;

@@ -1,7 +1,8 @@
 //! [`Disk`] on a directory of the operating system.
 
-#[cfg(target_os = "linux")]
 use crate::direct_writer::DirectWriter;
+#[cfg(target_os = "linux")]
+use crate::disk::NameFilter;
 use crate::{
     Disk, DiskFile,
     atomic_file::{create_directory, create_no_follow_options},
@@ -110,7 +111,24 @@ impl Disk for FileDisk {
     }
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        list_regular_files(&self.directory.path).map_err(add_context("list", &self.directory.path))
+        self.list_selected_files(&|_| true)
+    }
+
+    fn list_selected_files(&self, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
+        let path = &self.directory.path;
+        list_regular_files(path, is_selected).map_err(add_context("list", path))
+    }
+
+    fn list_names(&self, is_selected: NameFilter) -> io::Result<Vec<String>> {
+        let path = &self.directory.path;
+        let entries = read_directory(path, is_selected).map_err(add_context("list", path))?;
+        let is_file = |(name, kind): &(String, fs::FileType)| {
+            kind.is_file() || (kind.is_symlink() && path.join(name).is_file())
+        };
+        let mut names = Vec::from_iter(entries.into_iter().filter(is_file).map(|it| it.0));
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -146,16 +164,31 @@ impl Disk for FileDisk {
     }
 }
 
-fn list_regular_files(path: &Path) -> io::Result<BTreeMap<String, u64>> {
+fn read_directory(path: &Path, is_selected: NameFilter) -> io::Result<Vec<(String, fs::FileType)>> {
+    let mut entries = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let Some(name) = entry.file_name().into_string().ok().filter(|it| is_selected(it)) else {
+            continue;
+        };
+        match entry.file_type() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            kind => entries.push((name, kind?)),
+        }
+    }
+    Ok(entries)
+}
+
+fn list_regular_files(path: &Path, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
     let mut files = BTreeMap::new();
     // All names are read before any length, so a segment that has a successor has its final length.
-    for entry in fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()? {
-        match fs::metadata(entry.path()) {
+    for (name, kind) in read_directory(path, is_selected)? {
+        match fs::metadata(path.join(&name)) {
             Ok(metadata) if metadata.is_file() => {
-                files.insert(entry.file_name().to_string_lossy().into_owned(), metadata.len());
+                files.insert(name, metadata.len());
             }
             // The target of a link is not the server's concern.
-            Err(_) if entry.path().is_symlink() => {}
+            Err(_) if kind.is_symlink() => {}
             // A running server can remove a file while an audit lists the directory.
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -311,6 +344,20 @@ fn add_context(operation: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Er
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_listing_has_the_selected_files_and_links_to_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        ["a-file", "b-file"].iter().for_each(|it| fs::write(path.join(it), b"xy").unwrap());
+        fs::create_dir(path.join("a-directory")).unwrap();
+        std::os::unix::fs::symlink("b-file", path.join("a-link")).unwrap();
+        std::os::unix::fs::symlink("missing", path.join("a-broken-link")).unwrap();
+        let (disk, is_selected) = (FileDisk::open(path).unwrap(), |it: &str| it.starts_with("a-"));
+        assert_eq!(disk.list_names(&is_selected).unwrap(), ["a-file", "a-link"]);
+        let expected = [("a-file".to_owned(), 2), ("a-link".to_owned(), 2)];
+        assert_eq!(disk.list_selected_files(&is_selected).unwrap(), expected.into());
+    }
 
     #[test]
     fn a_copy_of_the_descriptor_does_not_keep_the_lock() {

@@ -32,7 +32,7 @@ pub use accounts::*;
 pub use config::StorageConfig;
 pub use data_directory::*;
 pub use directory_store::{DirectoryStore, remove_temporary_objects};
-pub use disk::{Disk, DiskFile};
+pub use disk::{Disk, DiskFile, NameFilter};
 pub use file_disk::FileDisk;
 pub use live_directory::read_live_directory;
 pub use log::{

@@ -1,5 +1,6 @@
 //! A copy-on-write view of a directory, on which a read-only log rebuilds its derived files.
 
+use crate::disk::NameFilter;
 use crate::unreadable_pages::PAGE_BYTES;
 use crate::{Disk, DiskFile};
 use parking_lot::{Mutex, RwLock};
@@ -63,6 +64,14 @@ impl Disk for OverlayDisk {
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
         self.base.list_files()
+    }
+
+    fn list_selected_files(&self, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
+        self.base.list_selected_files(is_selected)
+    }
+
+    fn list_names(&self, is_selected: NameFilter) -> io::Result<Vec<String>> {
+        self.base.list_names(is_selected)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

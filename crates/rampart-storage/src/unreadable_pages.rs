@@ -1,5 +1,6 @@
 //! Makes an unreadable page look like a corrupt one, so that the same code repairs both.
 
+use crate::disk::NameFilter;
 use crate::read_retries::{ReadRetries, RetryScope};
 use crate::{Disk, DiskFile};
 use std::sync::{Arc, Once};
@@ -112,6 +113,14 @@ impl Disk for ZeroFillDisk {
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
         self.disk.list_files()
+    }
+
+    fn list_selected_files(&self, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
+        self.disk.list_selected_files(is_selected)
+    }
+
+    fn list_names(&self, is_selected: NameFilter) -> io::Result<Vec<String>> {
+        self.disk.list_names(is_selected)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

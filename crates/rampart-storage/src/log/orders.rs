@@ -4,6 +4,7 @@ use super::{Log, LogMaintenance, LogReader, withheld::scan_old_segment};
 use crate::Disk;
 use crate::checksum::{read_sealed_file, write_sealed_file};
 use crate::error::LogResult;
+use crate::segment::list_log_files;
 use crate::segment::list_stored_segments;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
@@ -147,7 +148,7 @@ impl Log {
             return Ok(false);
         };
         drop(progress);
-        let files = list_stored_segments(&self.disk.list_files()?);
+        let files = list_stored_segments(&list_log_files(&*self.disk)?);
         let first_position = position.max(files.first().copied().unwrap_or(Position(u64::MAX)));
         let enacted = orders.get_policy().enacted;
         let list_targets =
@@ -233,7 +234,7 @@ impl LogMaintenance {
         log.guard_write(|| {
             log.schedule_removals(
                 targets.iter().copied(),
-                &list_stored_segments(&log.disk.list_files()?),
+                &list_stored_segments(&list_log_files(&*log.disk)?),
             )
         })
     }

@@ -32,8 +32,8 @@ impl Log {
     pub(super) fn prune_segment(&self, seal: &Seal) -> LogResult<bool> {
         let write_base = || write_sealed_file(&*self.disk, BASE_FILE_NAME, &seal.last_position);
         let remove_files = || {
-            let files = self.disk.list_files()?;
-            let positions = files.keys().filter_map(|name| parse_segment_file_name(name));
+            let names = self.disk.list_names(&|it| parse_segment_file_name(it).is_some())?;
+            let positions = names.iter().filter_map(|name| parse_segment_file_name(name));
             let mut positions = Vec::from_iter(positions.filter(|it| *it <= seal.last_position));
             positions.sort_unstable();
             positions.dedup();

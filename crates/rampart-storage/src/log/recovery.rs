@@ -11,6 +11,7 @@ use crate::checksum::read_sealed_file;
 use crate::error::{LogError, LogResult};
 use crate::index::{IdIndex, IndexCompactor, IndexDescriptor};
 use crate::overlay_disk::OverlayDisk;
+use crate::segment::list_log_files;
 use crate::segment::{SegmentSet, TEMPORARY_NAMES, list_stored_segments};
 use crate::tree::Tree;
 use crate::unreadable_pages::ZeroFillDisk;
@@ -63,7 +64,7 @@ fn replay_log(
     // The listing follows these two reads, so that it covers both while a server is writing.
     let (head_file, head_records) = HeadFile::open(&*disk)?;
     let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?.filter(|_| uses_base);
-    let files = disk.list_files()?;
+    let files = list_log_files(&*disk)?;
     let mut base = None;
     let (log, manifest) = match manifest.map(|it| Ok((open_log(&disk, options, &it)?, it))) {
         Some(Ok(result)) => result,
@@ -109,7 +110,8 @@ fn replay_log(
     if !options.is_writable {
         // A listing can miss a file that is created during it, and still have a later one.
         let last_position = first_positions.last().copied().unwrap_or_default();
-        first_positions.extend(list_stored_segments(&disk.list_files()?).range(..last_position));
+        first_positions
+            .extend(list_stored_segments(&list_log_files(&*disk)?).range(..last_position));
     }
     first_positions.insert(flushed_position);
     for first_position in first_positions.range(oldest_position.min(flushed_position)..) {

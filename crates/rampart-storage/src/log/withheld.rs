@@ -8,6 +8,7 @@ use super::{Log, LogMaintenance};
 use crate::Disk;
 use crate::checksum::{read_sealed_file, write_sealed_file};
 use crate::error::{LogResult, ignore_corruption};
+use crate::segment::list_log_files;
 use crate::segment::{RewriteEnd, Segment, list_stored_segments};
 use parking_lot::{Mutex, RwLock};
 use rampart_core::ledger::StoreError;
@@ -287,7 +288,7 @@ impl Log {
         if targets.is_empty() || *cancelled_at == Some(tip.get_commit_index()) {
             return Ok(None);
         }
-        let files = list_stored_segments(&self.disk.list_files()?);
+        let files = list_stored_segments(&list_log_files(&*self.disk)?);
         let (first_position, mut groups) =
             (self.segments.get_first_position(), BTreeMap::<_, Vec<_>>::new());
         for target in targets.iter().filter(|it| it.position <= tip.get_log_size()) {

@@ -23,7 +23,7 @@ use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::{CertifiedState, Entry, FederationId, Position};
 use seal_index::SealIndex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{io, ops::Range, ops::RangeInclusive, sync::Arc};
 
 /// The number of open segments above which unused ones are closed. Each has three descriptors.
 const MAX_OPEN_SEGMENT_COUNT: usize = 16;
@@ -46,7 +46,14 @@ pub(crate) struct SegmentSet {
     damaged_ranges: Mutex<BTreeMap<u64, RangeInclusive<Position>>>,
     /// Keeps readers from scanning for the same damage at once.
     scan_lock: Mutex<()>,
+    /// The last run of complete segments in which a search has found no state, as after their decoding.
+    stateless_positions: Mutex<Range<Position>>,
     pub seals: SealIndex,
+}
+
+/// Lists the files of `disk` except shards and stripe tables, whose number grows with the history.
+pub(crate) fn list_log_files(disk: &dyn Disk) -> io::Result<BTreeMap<String, u64>> {
+    disk.list_selected_files(&|it| !it.starts_with("shard-") && !it.starts_with("table-"))
 }
 
 /// Returns the first position of each segment of which `files` has the records or the offset table.
@@ -140,6 +147,7 @@ impl SegmentSet {
             open_segments: Mutex::default(),
             damaged_ranges: Mutex::default(),
             scan_lock: Mutex::default(),
+            stateless_positions: Mutex::default(),
             seals: SealIndex::default(),
         }
     }
@@ -223,6 +231,7 @@ impl SegmentSet {
         archive_prefix: Option<&str>,
     ) -> io::Result<()> {
         self.open_segments.lock().retain(|it| it.get_first_position() != first_position);
+        *self.stateless_positions.lock() = Range::default();
         for prefix in DERIVED_PREFIXES {
             remove_file_if_present(&*self.disk, &format_file_name(prefix, first_position))?;
         }
@@ -412,17 +421,35 @@ impl SegmentSet {
             .map_or(min_size, |it| it.max(min_size));
         while min_size <= max_size {
             let (segment, segment_end) = self.find_segment(min_size.max(Position(1)))?;
-            let row = segment.select_states(|rows| {
-                rows.get(rows.partition_point(|row| row.log_size < min_size)).copied()
+            let (row, has_states) = segment.select_states(|rows| {
+                (
+                    rows.get(rows.partition_point(|row| row.log_size < min_size)).copied(),
+                    !rows.is_empty(),
+                )
             })?;
             match row.filter(|row| row.log_size <= max_size.min(segment_end)) {
                 Some(row) => match segment.read_state(row)? {
                     Some(state) => return Ok(Some(state)),
                     None => min_size = row.log_size + 1,
                 },
+                None if !has_states && segment_end < max_size => {
+                    min_size =
+                        self.extend_stateless_run(segment.get_first_position()..segment_end + 1)
+                }
                 None => min_size = segment_end.min(max_size) + 1,
             }
         }
         Ok(None)
+    }
+
+    /// Records that `positions` have no state, and returns the end of their known run. A search would
+    /// otherwise open every segment that was decoded from shards.
+    fn extend_stateless_run(&self, positions: Range<Position>) -> Position {
+        let mut run = self.stateless_positions.lock();
+        *run = match run.start <= positions.end && positions.start <= run.end {
+            true => run.start.min(positions.start)..run.end.max(positions.end),
+            false => positions,
+        };
+        run.end
     }
 }

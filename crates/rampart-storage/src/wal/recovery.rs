@@ -45,7 +45,7 @@ impl Wal {
         decode_payload: PayloadDecoder,
     ) -> io::Result<(Self, WalContents)> {
         let file_lengths: BTreeMap<u32, u64> = disk
-            .list_files()?
+            .list_selected_files(&|it| parse_file_name(it).is_some())?
             .iter()
             .filter_map(|(name, length)| Some((parse_file_name(name)?, *length)))
             .collect();

@@ -1,7 +1,8 @@
 //! Moves every shard to `shard_store_url`, or back to `data/` without that setting.
 
 use super::{
-    RECORD_FILE_NAME, Remote, SHARD_PREFIX, ShardLocations, Shared, add_url, format_moving_name,
+    MOVING_SUFFIX, RECORD_FILE_NAME, Remote, SHARD_PREFIX, ShardLocations, Shared, add_url,
+    format_moving_name,
 };
 use crate::stores::ownership::{OwnedStore, StoreOwner};
 use crate::stores::transfer::{ObjectReader, copy_object};
@@ -187,11 +188,19 @@ impl ShardMover {
 
     /// Returns the shards in `data/` first.
     fn list_unmoved_names(&self) -> io::Result<Vec<String>> {
-        let mut local_names = self.shared.list_local_names(SHARD_PREFIX)?;
-        if self.url.is_none() {
-            let files = self.shared.disk.list_files()?;
-            local_names.retain(|name| files.contains_key(&format_moving_name(name)));
-        }
+        let local_names = match self.url {
+            Some(_) => self.shared.list_local_names(SHARD_PREFIX)?,
+            None => {
+                let is_moving =
+                    |it: &str| it.starts_with(SHARD_PREFIX) && it.ends_with(MOVING_SUFFIX);
+                let names = self.shared.disk.list_names(&is_moving)?;
+                names
+                    .iter()
+                    .filter_map(|it| it.strip_suffix(MOVING_SUFFIX))
+                    .map(String::from)
+                    .collect()
+            }
+        };
         let earlier_names = self.shared.select_remotes(|url, _, names| {
             if Some(url) == self.url.as_ref() { BTreeSet::new() } else { names - &local_names }
         });
