@@ -17,7 +17,7 @@ const MAX_CACHED_BYTES: usize = 16 << 20;
 const MIN_CHARGE_BYTES: usize = 4 << 10;
 /// After an idle time, the budget of this time may be spent at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// The limit on a reader's wait for its turn and its stripe.
+/// The limit on a reader's wait for its turn. The ledger ends a fetch that receives no data.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which a stripe with a missing body is served. An upstream server can regain that
 /// body without notice.
@@ -157,6 +157,25 @@ impl OldStripes {
         stripe
     }
 
+    /// Awaits `read` for [`READ_TIMEOUT`], and then for as long as the ledger fetches the stripe at `position`.
+    async fn wait_for_read<T>(
+        &self,
+        position: Position,
+        read: impl Future<Output = Option<T>>,
+        is_ledger_running: impl Fn() -> bool,
+    ) -> Option<T> {
+        let mut read = std::pin::pin!(read);
+        loop {
+            match timeout(READ_TIMEOUT, &mut read).await {
+                Ok(result) => return result,
+                Err(_)
+                    if is_ledger_running() && self.state.lock().fetches.contains_key(&position) => {
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+
     fn register_requester(&self, requester: u64) -> Arc<sync::Mutex<Instant>> {
         let (requesters, now) = (&mut self.state.lock().requesters, Instant::now());
         requesters
@@ -205,7 +224,8 @@ impl ServerHandle {
             is_usable,
             start_fetch,
         );
-        timeout(READ_TIMEOUT, read).await.ok()?
+        let is_ledger_running = || !inbox.is_closed() && self.get_halt_reason().is_none();
+        self.0.old_stripes.wait_for_read(position, read, is_ledger_running).await
     }
 }
 
@@ -213,6 +233,22 @@ impl ServerHandle {
 mod tests {
     use super::*;
     use futures::future::join_all;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_waits_for_a_running_fetch_but_not_for_a_turn_beyond_the_timeout() {
+        let (stripes, started_at) = (OldStripes::new(1 << 20), Instant::now());
+        let read = async |index| {
+            let read = stripes.read_stripe((index, Position(index)), 0, |_| true, || {});
+            stripes.wait_for_read(Position(index), read, || true).await;
+            started_at.elapsed().as_secs()
+        };
+        let complete_fetches = async {
+            tokio::time::sleep(Duration::from_secs(150)).await;
+            (0..4).for_each(|index| stripes.complete_fetch(Position(index), None));
+        };
+        let (seconds, ()) = tokio::join!(join_all((0..5).map(read)), complete_fetches);
+        assert_eq!(seconds, [150, 150, 150, 150, 60]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_requester_with_many_reads_delays_another_by_few_turns_and_the_rate_holds() {

@@ -1,5 +1,7 @@
 //! Pruning, old reads and shard repair (H3 to H5).
 
+mod slow_transfers;
+
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
 use rampart_core::ledger::sealing::ShardStore;
@@ -363,6 +365,21 @@ fn an_archive_restores_the_segments_that_all_peers_have_pruned() {
         federation.get_log(3).find_entry(&entries[5].get_id()).unwrap().as_ref(),
         Some(&entries[5])
     );
+}
+
+#[test]
+fn a_repeated_search_for_a_certificate_skips_the_decoded_segments() {
+    let (mut federation, _) = seal_history(4, 60);
+    (0..3).for_each(|server| federation.set_disk_limit(server, DiskLimit::Bytes(1)));
+    (0..3).for_each(|server| federation.wait_for_pruning(server, PruningWait::Retention));
+    federation.replace_disk(3);
+    federation.network.run_until(|it| it.get_process(3).log.get_first_position() == Position(1));
+    let (log, disk) = (federation.get_log(3), &federation.network.servers[3].disk);
+    let expected = log.find_state(Position(1)).unwrap().unwrap().certificate.checkpoint;
+    assert!(expected.log_size >= federation.get_log(0).get_first_position());
+    let read_count = disk.get_read_count();
+    assert_eq!(log.find_state(Position(20)).unwrap().unwrap().certificate.checkpoint, expected);
+    assert!(disk.get_read_count() - read_count < 20, "{}", disk.get_read_count() - read_count);
 }
 
 #[test]

@@ -39,7 +39,7 @@ use stripe_fetcher::{FetchStep, OwnReadStep};
 
 /// The wait after a failed read or write of a job.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The request timeouts after which a reader learns that the peers have not supplied its stripe.
+/// The request timeouts without new data after which a reader learns that the peers have not supplied its stripe.
 const READ_TIMEOUT_COUNT: u32 = 20;
 
 /// What a job returns to its component.
@@ -81,7 +81,7 @@ pub(super) struct History {
     reports: ShardReports,
     pub shard_status: ShardStatus,
     pruner: Pruner,
-    /// The deadline of each [`super::LedgerInput::ReadStripe`] without a result.
+    /// The earliest deadline of each [`super::LedgerInput::ReadStripe`] without a result.
     reads: BTreeMap<Position, Timestamp>,
     read_timeout: Duration,
     replay_window: u64,
@@ -219,7 +219,9 @@ impl History {
     ) {
         self.reads.retain(|position, deadline| {
             let stripe = self.fetcher.request_stripe(*position);
-            let is_pending = stripe.is_none() && !effects.check_deadline(*deadline);
+            let is_pending = stripe.is_none()
+                && !(effects.check_deadline(*deadline)
+                    && self.fetcher.check_inactivity(*position, self.read_timeout, effects));
             if !is_pending {
                 effects.outputs.push(LedgerOutput::Stripe(*position, stripe));
             }
@@ -245,7 +247,7 @@ impl History {
         self.shard_status = self.reports.poll(scope, own_report, self.repair.is_restoring());
         self.shard_status.is_awaiting_shards |= is_surveying && !self.repair.is_restoring();
         // The link belongs to catch-up first, and a resume may void the seals of an earlier epoch.
-        let may_download = !joining.is_far_behind() && !self.pruner.is_disk_full();
+        let may_download = !joining.is_lagging() && !self.pruner.is_disk_full();
         if log.has_reached_epoch() {
             self.repair.poll(scope, &mut self.fetcher, may_download);
         }

@@ -2,6 +2,7 @@
 //! of many (H4).
 
 mod other_encodings;
+mod progress;
 
 use super::stripe::{SealedStripe, read_other_encoding, read_own_fragments};
 use super::stripe_assembly::{Contribution, StripeAssembly};
@@ -19,12 +20,13 @@ use crate::protocol::{
 };
 use crate::{Context, Timestamp};
 use other_encodings::OtherEncodings;
+use progress::FetchProgress;
 use rampart_types::fragments::{FragmentSet, VerifiedFragments};
 use rampart_types::{
     DECODING_FRAGMENT_COUNT, Entry, FederationId, MemberId, Position, Seal, ServerIndex, ServerSet,
 };
 use rand::seq::IteratorRandom;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 /// The request timeouts for which a peer is not asked for entries after it has failed to send them.
@@ -35,6 +37,9 @@ const UPSTREAM_TIMEOUT_COUNT: u32 = 5;
 const MAX_OWN_READ_COUNT: usize = 2;
 /// The peers are asked once such a read has taken this share of a request timeout.
 const OWN_READ_TIMEOUT_DIVISOR: u32 = 4;
+/// The limit on the unfinished fetches that are kept for a retry, and the request timeouts for which they are.
+const MAX_SUSPENDED_COUNT: usize = 4;
+const SUSPENSION_TIMEOUT_COUNT: u32 = 120;
 
 /// The read of a stripe's fragments from this server's shard.
 enum OwnRead {
@@ -83,6 +88,7 @@ struct Fetch {
     asked_peers: ServerSet,
     has_requested_entries: bool,
     download: Option<EntryDownload>,
+    progress: FetchProgress,
     /// The open request for fragments of each peer, and its deadline until that has passed. A late reply counts.
     requests: BTreeMap<ServerIndex, (FragmentRequest, Option<Timestamp>)>,
     /// Each wave of timeouts doubles the peers that are asked for the missing fragments.
@@ -122,6 +128,8 @@ pub(in crate::ledger) struct StripeFetcher {
     is_mirror: bool,
     /// By the stripe's first position.
     fetches: BTreeMap<Position, Fetch>,
+    /// The unfinished fetches that nothing requests, the oldest first. They send nothing.
+    suspended_fetches: VecDeque<(Position, Fetch)>,
     own_read_count: usize,
     hints: PeerHints,
     /// The stripes that only a void generation has decoded, by first position, with their certified seals.
@@ -141,6 +149,7 @@ impl StripeFetcher {
             request_timeout: config.request_timeout,
             is_mirror: config.upstream_count.is_some(),
             fetches: BTreeMap::new(),
+            suspended_fetches: VecDeque::new(),
             own_read_count: 0,
             hints: PeerHints::default(),
             void_stripes: BTreeMap::new(),
@@ -152,12 +161,27 @@ impl StripeFetcher {
     pub fn request_stripe(&mut self, position: Position) -> Option<Arc<SealedStripe>> {
         let seal = self.stores.as_ref()?.log.find_seal(position)?;
         let first_position = position - (position.0 - 1) % self.stripe_entry_count;
-        let fetch = self.fetches.entry(first_position).or_insert_with(|| Fetch::new(seal));
+        let fetch = self.fetches.entry(first_position).or_insert_with(|| {
+            let index = self.suspended_fetches.iter().position(|it| it.0 == first_position);
+            let suspended = index.and_then(|index| self.suspended_fetches.remove(index));
+            suspended.map_or_else(|| Fetch::new(seal), |it| it.1)
+        });
         if fetch.seal != seal && fetch.assembly.is_some() {
             *fetch = Fetch::new(seal);
         }
         fetch.is_needed = true;
         fetch.result.clone().filter(|it| it.seal == seal)
+    }
+
+    /// Returns whether the fetch of the stripe with `position` has received no new data for `timeout`.
+    pub fn check_inactivity(
+        &self,
+        position: Position,
+        timeout: Duration,
+        effects: &mut Effects,
+    ) -> bool {
+        let fetch = self.fetches.get(&(position - (position.0 - 1) % self.stripe_entry_count));
+        fetch.is_none_or(|it| effects.check_deadline(it.progress.received_at + timeout))
     }
 
     /// Returns the first position of a stripe that only the shards of a void order have (N5).
@@ -192,7 +216,11 @@ impl StripeFetcher {
             }
             Err(error) => return sources.exclude_peer(reply.sender, &error, effects),
         };
+        let is_repetition = fetch.entry_senders.contains(reply.sender);
         let received_end = first_position + download.entries.len() as u64;
+        if !is_repetition && (received_end > reply.range.last || next_position.is_some()) {
+            fetch.progress.received_at = effects.now;
+        }
         if received_end > reply.range.last {
             fetch.entry_senders.insert(reply.sender);
             return fetch
@@ -227,21 +255,24 @@ impl StripeFetcher {
         fetch.exhausted_peers |= ServerSet::from_iter((!has_more && !is_other).then_some(sender));
         let has_entries = first_position <= request.position;
         fetch.entry_holders |= ServerSet::from_iter(has_entries.then_some(sender));
+        let key = (sender, request.generation);
         let Some(&last_index) = fragments.get_indexes().last() else {
+            if !has_more {
+                fetch.progress.finish_transfer(key);
+            }
             self.hints.failed_peers |= ServerSet::from_iter((!is_other).then_some(sender));
             return;
         };
         self.hints.failed_peers.remove(sender);
         // A peer cannot prolong the fetch with small or repeated replies.
-        if let FragmentSelection::Stored { first_index } = request.selection
-            && has_more
-            && fetch.result.is_none()
-            && fragments.get_indexes()[0] >= first_index
-            && fragments.as_bytes().len() >= MIN_FULL_REPLY_BYTES
-        {
-            let selection = FragmentSelection::Stored { first_index: last_index.saturating_add(1) };
-            let request = FragmentRequest { selection, ..request };
-            fetch.send_request(sender, request, self.request_timeout, effects);
+        let is_new = |first_index| fragments.get_indexes()[0] >= first_index;
+        let is_continued = has_more
+            && matches!(request.selection, FragmentSelection::Stored { first_index } if is_new(first_index))
+            && fragments.as_bytes().len() >= MIN_FULL_REPLY_BYTES;
+        let next_index = last_index.checked_add(1).filter(|_| is_continued);
+        fetch.progress.record_fragments(key, next_index, effects.now);
+        if next_index.is_some() && fetch.result.is_none() {
+            fetch.send_request(key, request.position, self.request_timeout, effects);
         }
         match is_other {
             true => fetch.other_encodings.received_sets.push((sender, fragments)),
@@ -312,7 +343,16 @@ impl StripeFetcher {
 
     pub(super) fn poll(&mut self, scope: &mut Scope) {
         let mut fetches = std::mem::take(&mut self.fetches);
-        fetches.retain(|_, it| std::mem::take(&mut it.is_needed) || it.assembly.is_none());
+        let is_idle = |it: &mut Fetch| !std::mem::take(&mut it.is_needed) && it.assembly.is_some();
+        for (position, fetch) in fetches.extract_if(.., |_, it| is_idle(it)) {
+            self.suspended_fetches.extend(fetch.suspend(self.is_mirror).map(|it| (position, it)));
+            if self.suspended_fetches.len() > MAX_SUSPENDED_COUNT {
+                self.suspended_fetches.pop_front();
+            }
+        }
+        let lifetime = self.request_timeout * SUSPENSION_TIMEOUT_COUNT;
+        self.suspended_fetches
+            .retain(|it| scope.effects.now < it.1.progress.received_at + lifetime);
         for (position, fetch) in &mut fetches {
             if fetch.result.is_none()
                 && !fetch.start_due_job(*position, scope)
@@ -386,7 +426,7 @@ impl StripeFetcher {
             }
             let pause = self.request_timeout * ENTRY_SOURCE_PAUSE_TIMEOUT_COUNT;
             self.hints.paused_until.insert(download.peer, now + pause);
-            fetch.download = None;
+            fetch.end_download(self.is_mirror);
         }
         let PeerHints { first_positions, paused_until, .. } = &self.hints;
         let is_paused = |peer: &ServerIndex| paused_until.get(peer).is_some_and(|it| now < *it);
@@ -408,10 +448,11 @@ impl StripeFetcher {
         let Some(peer) = peer else { return false };
         let mut poll = PeerPoll::new(self.federation_id, fetch.backoff.get_delay(timeout));
         poll.asked_peers.insert(peer);
-        let positions = [position, position + (self.stripe_entry_count - 1)];
+        let entries = fetch.progress.partial_entries.remove(&peer).unwrap_or_default();
+        let positions = [position + entries.len() as u64, position + (self.stripe_entry_count - 1)];
         poll.send_request(peer, positions.into_iter(), scope.effects);
         scope.effects.schedule_poll(now + timeout);
-        fetch.download = Some(EntryDownload { peer, poll, entries: Vec::new() });
+        fetch.download = Some(EntryDownload { peer, poll, entries });
         fetch.has_requested_entries = true;
         true
     }
@@ -438,8 +479,6 @@ impl StripeFetcher {
         let count_due = |it: &Fetch| it.requests.values().filter(|it| it.1.is_some()).count();
         let shard_size = scope.log.get_committee().get_shard_fragment_count();
         let peer_count = fetch.redundancy * missing_count.div_ceil(shard_size);
-        let selection = FragmentSelection::Stored { first_index: 0 };
-        let request = FragmentRequest { position, generation: fetch.seal.generation, selection };
         let members = scope.directory.get_members().collect_peers();
         for peers in [members - self.hints.failed_peers, reachable_peers] {
             let (peers, count) =
@@ -447,7 +486,8 @@ impl StripeFetcher {
             for peer in (peers - fetch.asked_peers).iter().sample(&mut scope.sources.random, count)
             {
                 fetch.asked_peers.insert(peer);
-                fetch.send_request(peer, request, self.request_timeout, scope.effects);
+                let key = (peer, fetch.seal.generation);
+                fetch.send_request(key, position, self.request_timeout, scope.effects);
             }
         }
         count_due(fetch) > 0
@@ -463,11 +503,9 @@ impl StripeFetcher {
         if std::mem::replace(&mut fetch.has_requested_other_encodings, true) {
             return false;
         }
-        let selection = FragmentSelection::Stored { first_index: 0 };
-        let request =
-            FragmentRequest { position, generation: FragmentRequest::OTHER_GENERATION, selection };
         for peer in (fetch.exhausted_peers & scope.sources.get_reachable()).iter() {
-            fetch.send_request(peer, request, self.request_timeout, scope.effects);
+            let key = (peer, FragmentRequest::OTHER_GENERATION);
+            fetch.send_request(key, position, self.request_timeout, scope.effects);
         }
         // The own fragments may suffice.
         scope.effects.schedule_poll(scope.effects.now);
@@ -506,6 +544,7 @@ impl Fetch {
             asked_peers: ServerSet::EMPTY,
             has_requested_entries: false,
             download: None,
+            progress: FetchProgress::default(),
             requests: BTreeMap::new(),
             redundancy: 1,
             exhausted_peers: ServerSet::EMPTY,
@@ -513,6 +552,23 @@ impl Fetch {
             entry_senders: ServerSet::EMPTY,
             is_lost: false,
         }
+    }
+
+    /// A member continues with fragments instead, so only a mirror keeps the entries.
+    fn end_download(&mut self, is_mirror: bool) {
+        let download = self.download.take().filter(|it| is_mirror && !it.entries.is_empty());
+        self.progress.partial_entries.extend(download.map(|it| (it.peer, it.entries)));
+    }
+
+    /// Returns a new fetch with the received data, if a transfer is unfinished. What the peers have
+    /// lacked, also the bodies of a mirror's stubs, is not kept.
+    fn suspend(mut self, is_mirror: bool) -> Option<Self> {
+        self.end_download(is_mirror);
+        let Self { seal, assembly, contributions, other_encodings, progress, result, .. } = self;
+        (result.is_none() && progress.has_unfinished_transfer()).then(|| match is_mirror {
+            true => Self { progress, ..Self::new(seal) },
+            false => Self { assembly, contributions, other_encodings, progress, ..Self::new(seal) },
+        })
     }
 
     fn end_pass(&mut self, request_timeout: Duration, now: Timestamp) {
@@ -523,11 +579,12 @@ impl Fetch {
 
     fn send_request(
         &mut self,
-        peer: ServerIndex,
-        request: FragmentRequest,
+        (peer, generation): (ServerIndex, Position),
+        position: Position,
         timeout: Duration,
         effects: &mut Effects,
     ) {
+        let request = self.progress.build_request((peer, generation), position);
         let deadline = effects.now + self.backoff.get_delay(timeout);
         self.requests.insert(peer, (request, Some(deadline)));
         effects.send(peer, LedgerMessage::Request(DataRequest::Fragments(request)));

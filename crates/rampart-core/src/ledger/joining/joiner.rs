@@ -24,6 +24,8 @@ const MAX_SNAPSHOT_LAG: u64 = KEPT_SNAPSHOT_COUNT / 2;
 const PROBE_TIMEOUT_COUNT: u32 = 4;
 /// The request timeouts without progress after which peers are taken to lack the requested data.
 const STALL_TIMEOUT_COUNT: u32 = 12;
+/// The request timeouts within which a log that only follows the load reaches each target.
+const LAG_TIMEOUT_COUNT: u32 = 5;
 /// The time between two reads of the newest sealed snapshot, which replace its damaged chunks.
 const CHECK_INTERVAL: Duration = Duration::from_secs(86_400);
 
@@ -89,6 +91,10 @@ pub(super) struct Joiner {
     next_check_at: Option<Timestamp>,
     /// Whether catch-up has a gap that a snapshot might replace.
     pub is_far_behind: bool,
+    /// The log size of an earlier target that the log has not reached, and since when it is known.
+    awaited_target: Option<(Position, Timestamp)>,
+    /// Whether that gap is more than a burst, so that other downloads must leave the link to catch-up.
+    pub is_lagging: bool,
     /// A sealed position that the encoding can pass only with a later snapshot.
     pub blocked_position: Option<Position>,
     /// Whether the target may be beyond every peer's log, so that a state before it must do.
@@ -109,6 +115,8 @@ impl Joiner {
             last_progress: Default::default(),
             next_check_at: None,
             is_far_behind: false,
+            awaited_target: None,
+            is_lagging: false,
             blocked_position: None,
             is_target_unavailable: false,
         }
@@ -211,6 +219,12 @@ impl Joiner {
             MIN_GAP_SEGMENT_COUNT * min_segment_length
         };
         self.is_far_behind = target.is_some_and(|it| it.log_size >= log_size + min_gap);
+        self.awaited_target =
+            (self.awaited_target.filter(|it| target.is_some() && it.0 > log_size))
+                .or(target.map(|it| (it.log_size, effects.now)));
+        let lag = self.awaited_target.map_or(Duration::ZERO, |it| effects.now - it.1);
+        self.is_lagging = self.is_far_behind
+            && (start > log_size || lag >= self.request_timeout * LAG_TIMEOUT_COUNT);
         match target.filter(|it| it.log_size >= start + min_gap && log.is_executing()) {
             Some(target) => self.probe_peers(target.commit_index, sources, effects),
             None if self.blocked_position.is_some() => {

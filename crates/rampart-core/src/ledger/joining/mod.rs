@@ -95,6 +95,11 @@ impl Joining {
         self.joiner.is_far_behind
     }
 
+    /// Returns whether the downloads of older history must leave the link to catch-up.
+    pub fn is_lagging(&self) -> bool {
+        self.joiner.is_lagging
+    }
+
     /// Returns whether a segment before the log is being filled.
     pub fn is_backfilling(&self) -> bool {
         self.segments.is_active()
@@ -201,7 +206,7 @@ impl Joining {
         let has_stored_snapshot =
             self.joiner.poll(stores, (log, chain), catch_up, sources, effects)?;
         // The link belongs to catch-up first.
-        if !self.joiner.is_far_behind && log.has_reached_epoch() {
+        if !self.joiner.is_lagging && log.has_reached_epoch() {
             self.tables.poll(stores, sources, effects);
             self.segments.poll((stores, log), (fetcher, has_room), sources, effects);
         } else {

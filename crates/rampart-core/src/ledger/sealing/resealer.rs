@@ -15,7 +15,7 @@ use crate::{Context, Timestamp};
 use rampart_types::{ConfigurationNumber, MemberId, Seal, ServerSet};
 use std::{fmt, time::Duration};
 
-/// The wait for a sealed stripe after which the other segments get their turn.
+/// The wait for data of a sealed stripe after which the other segments get their turn.
 const STRIPE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One step of the worker.
@@ -165,7 +165,9 @@ impl Resealer {
                 }
                 let deadline = *self.stripe_deadline.get_or_insert(effects.now + STRIPE_TIMEOUT);
                 let is_lost = fetcher.is_stripe_lost(*position);
-                let has_expired = is_lost || effects.check_deadline(deadline);
+                let has_expired = is_lost
+                    || (effects.check_deadline(deadline)
+                        && fetcher.check_inactivity(*position, STRIPE_TIMEOUT, effects));
                 if has_expired {
                     worker.input = Input::Unavailable { is_lost };
                 }

@@ -120,7 +120,7 @@ impl BatchDownload {
             self.start_attempt(rebuild, &stripes, scope);
         }
         let Some(attempt) = &mut self.attempt else { return DownloadProgress::Waiting };
-        let is_overdue = scope.effects.check_deadline(attempt.deadline);
+        let mut is_overdue = scope.effects.check_deadline(attempt.deadline);
         if attempt.peer.is_none() {
             attempt.open_requests.retain(|request| {
                 let stripe = fetcher.request_stripe(request.position);
@@ -129,6 +129,10 @@ impl BatchDownload {
                 let input = stripe.or(is_lost.then_some(RebuildInput::Lost));
                 input.map(|it| attempt.inputs.push((request.position, it))).is_none()
             });
+            let timeout = self.request_timeout * DECODING_TIMEOUT_COUNT;
+            is_overdue = is_overdue
+                && (attempt.open_requests.iter())
+                    .all(|it| fetcher.check_inactivity(it.position, timeout, scope.effects));
         }
         let is_reachable = attempt.peer.is_none_or(|it| scope.sources.get_reachable().contains(it));
         let is_open = !attempt.open_requests.is_empty() && is_reachable && !is_overdue;
