@@ -18,6 +18,7 @@ The likeliest case needs no haste: a segment takes days to fill, and each restar
 - A member leaves a body out if all members have sent its stub. With absent members it needs a quorum of stubs, its own operator's erasure and a minute. So `f` liars and one eraser cannot drop a body that an absent member has.
 - A server whose table differs from the sealed one replaces it. Release 0.4.0 halts instead, so nothing is left out until every member has announced version 9.
 - If votes differ for 8 s, a member with an erased body in that segment encodes it again. It first replaces its vote by one that nobody can join, because a late vote could otherwise seal fragments that it has overwritten.
+- A new generation of an unsealed segment copies no fragments, because those can differ between members.
 - A later generation takes a stripe with an omitted body from the shards, so that a member that has the body computes the same table.
 
 ## Wrong guesses

@@ -3,6 +3,7 @@
 use crate::control::sign_record;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
+use rampart_core::protocol::LedgerMessage;
 use rampart_storage::Disk;
 use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::crypto::AccountSigner;
@@ -47,13 +48,17 @@ impl TestFederation {
         self.network.run_for(Duration::from_secs(1));
     }
 
-    /// Commits the missing `seal` records of all running servers once a second.
     fn commit_seal_records(&mut self, seconds: u64) {
+        self.commit_seal_records_of(&self.network.list_running(), seconds);
+    }
+
+    /// Commits the missing `seal` records of `servers` once a second.
+    fn commit_seal_records_of(&mut self, servers: &[usize], seconds: u64) {
         for _ in 0..seconds {
             self.network.run_for(Duration::from_secs(1));
             let state = self.network.get_process(0).control_state.clone().unwrap();
             let mut events = Vec::new();
-            for server in self.network.list_running() {
+            for &server in servers {
                 let key = state.get_configuration().members[server].identity_key;
                 let seals = self.network.get_process(server).status.sealing.iter_attested_seals();
                 let records = seals.filter_map(|seal| state.find_missing_seal_record(&key, seal));
@@ -204,4 +209,47 @@ fn a_lost_stripe_blocks_no_new_generation() {
         assert!(federation.can_serve_entries(server, &entries[32..]));
     }
     assert!(!(0..4).any(|server| has_bytes(&federation, server, &BODY)));
+}
+
+#[test]
+fn members_agree_on_a_new_generation_although_only_some_have_encoded_an_erased_body() {
+    let is_sealed = |restarted_count: usize| {
+        let (mut federation, entry) = commit_body();
+        federation.commit_votes(1, 30);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.erase_body(0..4, &entry);
+        (0..restarted_count).for_each(|server| federation.network.restart(server));
+        federation.commit_votes(3, 100);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.order_erasure(&federation.read_log(0)[20]);
+        federation.commit_seal_records(60);
+        federation.get_sealed_count() > 0
+    };
+    assert!(is_sealed(0), "control");
+    assert!(is_sealed(2), "the first segment is not sealed");
+}
+
+#[test]
+#[should_panic(expected = "known issue erase-06")]
+fn a_liar_that_gives_an_erased_body_to_one_member_does_not_stop_sealing() {
+    let is_sealed = |supplied_server: Option<usize>| {
+        let (mut federation, entry) = commit_body();
+        federation.erase_body(0..3, &entry);
+        let mut stub_bytes = Vec::new();
+        entry.to_stub().encode_into(&mut stub_bytes);
+        federation.network.link_model = Box::new(move |sender, recipient, message| {
+            if let LedgerMessage::UnverifiedEntries { runs, .. } = message
+                && sender == 3
+                && Some(recipient) != supplied_server
+            {
+                runs.iter_mut().for_each(|(_, payload)| payload.0 = stub_bytes.clone().into());
+            }
+            Some(Duration::from_millis(10))
+        });
+        federation.commit_votes(3, 100);
+        federation.commit_seal_records_of(&[0, 1, 2], 120);
+        federation.get_sealed_count() > 0
+    };
+    assert!(is_sealed(None), "control");
+    assert!(is_sealed(Some(0)), "known issue erase-06: the first segment is not sealed");
 }

@@ -28,9 +28,10 @@ pub(super) struct GenerationBuilder {
 
 impl GenerationBuilder {
     /// Starts the generation that `policy` gives the segment of `base`, with the fragments of `indexes`.
+    /// Unless `may_copy`, it encodes every stripe from its entries.
     pub fn new(
         stores: &HistoryStores,
-        mut base: StoredTable,
+        (mut base, may_copy): (StoredTable, bool),
         policy: BodyPolicy,
         indexes: &[u16],
     ) -> Result<Self, SealingError> {
@@ -47,7 +48,7 @@ impl GenerationBuilder {
             stored: base,
             row_index: 0,
             base_generation: seal.generation,
-            base_shard: base_shard.filter(has_indexes),
+            base_shard: base_shard.filter(|it| may_copy && has_indexes(it)),
             is_row_damaged: false,
             shard,
             policy,

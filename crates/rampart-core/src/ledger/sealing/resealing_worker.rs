@@ -242,8 +242,11 @@ impl ResealingWorker {
                 && (task.is_vote_open
                     || self.stores.shards.read_indexes(index, base.seal.generation)?.is_some())
             {
+                // Until the first seal, the members' shards can differ by an erased body (E6).
+                let may_copy = task.is_sealed || !is_omission_supported(state);
                 self.tasks.push_front(task);
-                self.builder = Some(GenerationBuilder::new(&self.stores, base, policy, indexes)?);
+                self.builder =
+                    Some(GenerationBuilder::new(&self.stores, (base, may_copy), policy, indexes)?);
                 return Ok(());
             }
         }
