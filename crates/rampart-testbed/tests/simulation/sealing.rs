@@ -39,7 +39,7 @@ fn crash_before_record(running_count: u16) -> TestResult<(Simulation, u64)> {
 
 #[test]
 fn seeds_with_small_segments_keep_every_promise() {
-    (0..60).into_par_iter().for_each(|seed| {
+    (0..200).into_par_iter().for_each(|seed| {
         let scenario =
             Scenario::draw(seed, Committee::new(4 + seed as usize % 4)).with_small_segments();
         let scenario = if seed % 4 == 3 { scenario.with_switches() } else { scenario };
@@ -65,7 +65,7 @@ fn any_weak_quorum_of_shards_decodes_sealed_history_and_old_snapshots_are_remove
 
 #[test]
 fn power_loss_at_each_disk_operation_leaves_every_sealed_segment_decodable() {
-    (0..120).into_par_iter().for_each(|operation_count| {
+    (0..300).into_par_iter().for_each(|operation_count| {
         let run = || -> TestResult {
             let mut simulation = Simulation::new(create_sealing_scenario(4))?;
             wait_for_seals(&mut simulation, 1)?;
