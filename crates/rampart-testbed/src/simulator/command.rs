@@ -43,6 +43,9 @@ pub struct SimulateArguments {
     /// Ends the faults with random attempts of a resume.
     #[arg(long, conflicts_with = "sustained")]
     resumes: bool,
+    /// Activates the latest protocol version in every run, and changes no other draw.
+    #[arg(long, conflicts_with = "sustained")]
+    latest_version: bool,
     /// Keeps the rules of an upgraded federation, and draws no feature. Otherwise half of the seeds draw
     /// the rules of a new one, and without an option that selects a feature, each seed draws its own.
     #[arg(long)]
@@ -74,7 +77,7 @@ impl SimulateArguments {
             || self.control_events
             || self.orders
             || self.resumes;
-        let modifiers: [Modifier; 9] = [
+        let modifiers: [Modifier; 10] = [
             (self.small_segments, Scenario::with_small_segments),
             (self.pruning, Scenario::with_pruning),
             (!selects_storage && selects_feature, Scenario::with_drawn_storage),
@@ -84,6 +87,7 @@ impl SimulateArguments {
             (self.control_events, Scenario::with_control_events),
             (self.orders, Scenario::with_orders),
             (self.resumes, Scenario::with_resumes),
+            (self.latest_version, Scenario::with_latest_version),
         ];
         let draw = if self.sustained { Scenario::draw_sustained } else { Scenario::draw };
         let scenario = Scenario { planted_bug: self.planted_bug, ..draw(seed, self.servers) };

@@ -61,9 +61,7 @@ impl Scenario {
     /// Combines pruning, changes of members, orders and resumes, under the latest protocol version.
     #[must_use]
     pub fn with_all_features(self) -> Self {
-        let mut scenario = self.with_member_changes().with_pruning().with_orders().with_resumes();
-        scenario.member_changes.iter_mut().for_each(|it| it.activates_latest_version = true);
-        scenario
+        self.with_member_changes().with_pruning().with_orders().with_resumes().with_latest_version()
     }
 
     /// Makes the operators run random attempts of a resume when the faults end. Every server then runs.

@@ -6,8 +6,8 @@ use rampart_core::ledger::control::ControlState;
 use rampart_types::crypto::OperatorSecrets;
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
-    Action, Committee, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, ParameterValue, Record,
-    RequestAction, ServerIndex, ServerSet,
+    Action, Committee, MIN_MEMBER_COUNT_NAME, ParameterValue, Record, RequestAction, ServerIndex,
+    ServerSet,
 };
 use rand::{RngExt, seq::IteratorRandom};
 use std::collections::BTreeMap;
@@ -24,8 +24,6 @@ pub struct MemberChanges {
     pub min_committee: Committee,
     /// The dealers that give invalid shares to this many of the last members (M6).
     pub cheating_dealers: BTreeMap<ServerIndex, usize>,
-    /// Whether the first random change activates [`MAX_PROTOCOL_VERSION`].
-    pub activates_latest_version: bool,
 }
 
 impl MemberChanges {
@@ -35,7 +33,6 @@ impl MemberChanges {
             founder_count,
             min_committee: Committee::new(4).expect("4 is a valid size"),
             cheating_dealers: BTreeMap::new(),
-            activates_latest_version: false,
         }
     }
 
@@ -76,11 +73,8 @@ impl Scenario {
             .map(|it| (it, choose(random, &[1, max_faulty, 100])))
             .collect();
         let founder_count = random.random_range(min_committee.get_size()..=size);
-        self.member_changes = Some(MemberChanges {
-            min_committee,
-            cheating_dealers,
-            ..MemberChanges::new(founder_count)
-        });
+        self.member_changes =
+            Some(MemberChanges { founder_count, min_committee, cheating_dealers });
         self.parameters.min_member_count = Some(1);
         self.parameters.day_min_duration_ms *= choose(random, &[1, 3, 3]);
         (self.switch_count, self.has_adversarial_scheduler, self.slow_servers) =
@@ -180,11 +174,6 @@ impl Simulation {
             });
         if is_waiting || state.get_proposals().get(&id).is_some_and(|it| it.progress.is_passed()) {
             return None;
-        }
-        if self.scenario.member_changes.as_ref()?.activates_latest_version
-            && state.get_configuration().protocol_version < MAX_PROTOCOL_VERSION
-        {
-            return Some(Record::Propose(vec![Action::SetProtocolVersion(MAX_PROTOCOL_VERSION)]));
         }
         let (all, min_count) =
             (self.scenario.committee, self.scenario.get_min_committee().get_size());

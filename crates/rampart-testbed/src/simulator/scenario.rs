@@ -152,6 +152,8 @@ pub struct Scenario {
     pub orders_per_second: f64,
     /// See [`Self::with_switches`].
     pub switch_count: u32,
+    /// See [`Self::with_latest_version`].
+    pub activates_latest_version: bool,
     /// See [`Self::with_member_changes`]. Without it, every server of `committee` is a founder.
     pub member_changes: Option<super::MemberChanges>,
     pub faults: Vec<Fault>,
@@ -247,6 +249,7 @@ impl Scenario {
             has_resumes: false,
             orders_per_second: 0.0,
             switch_count: 0,
+            activates_latest_version: false,
             member_changes: None,
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,

@@ -7,8 +7,8 @@ use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::control::Stage;
 use rampart_types::crypto::verify_events;
 use rampart_types::{
-    AccountKey, Action, EventHeader, EventKind, Nonce, ParameterValue, Record, ServerIndex,
-    ServerSet, VerifiedEvent, encode,
+    AccountKey, Action, EventHeader, EventKind, MAX_PROTOCOL_VERSION, Nonce, ParameterValue,
+    Record, ServerIndex, ServerSet, VerifiedEvent, encode,
 };
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -37,6 +37,14 @@ impl Scenario {
     #[must_use]
     pub fn with_switches(mut self) -> Self {
         self.switch_count = choose(&mut create_random(!self.seed, 22), &[1, 3, u32::MAX, u32::MAX]);
+        self
+    }
+
+    /// Makes the members activate [`MAX_PROTOCOL_VERSION`] before any other change.
+    #[must_use]
+    pub fn with_latest_version(mut self) -> Self {
+        self.activates_latest_version = true;
+        self.switch_count = self.switch_count.saturating_add(1);
         self
     }
 }
@@ -100,8 +108,10 @@ impl Simulation {
                 &configuration.members[own_index.as_usize()].identity_key,
             );
         }
-        if self.workload.is_stopped
-            || state.get_configuration().number.0 >= self.scenario.switch_count
+        let needs_version = self.scenario.activates_latest_version
+            && configuration.protocol_version < MAX_PROTOCOL_VERSION;
+        if !needs_version
+            && (self.workload.is_stopped || configuration.number.0 >= self.scenario.switch_count)
         {
             return None;
         }
@@ -114,6 +124,11 @@ impl Simulation {
         if let Some(proposal) = proposal.filter(|it| it.progress.stage == Stage::Voting) {
             let vote = Record::Vote { proposal_id: proposal.id, is_yes: true };
             return (!proposal.yes_votes.contains(own_index)).then_some(vote);
+        }
+        if needs_version {
+            let is_due = server == proposer && proposal.is_none_or(|it| !it.progress.is_passed());
+            let action = Action::SetProtocolVersion(MAX_PROTOCOL_VERSION);
+            return is_due.then(|| Record::Propose(vec![action]));
         }
         if server == proposer
             && self.scenario.member_changes.is_some()
