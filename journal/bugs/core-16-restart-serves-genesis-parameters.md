@@ -11,6 +11,8 @@ After a change, `/v1/members` had the next configuration under a label before it
 Requests that need them wait, at most until 2 s after the start, and then get 503 `unavailable`. Retries of saved events and entries with a body need none. A ledger that halts still reads and publishes the state.
 Only the status falls back, to the newest verified configuration, because released clients cannot decode `null` there.
 
+A second test by a model then found `configuration_number` 0 until the DAG had started (fix-41), and a member with rotated keys logged `joining`. Both now follow the control state too. The test checks the number, but passed once without that fix: only the script of fix-41 showed the race.
+
 **Tests.** `member_changes::unknown_state`.
 
 **Cost.** The first such reply after a start comes up to 0.7 s later. On a server whose last entries are damaged, accounts and stubs get 503 until the repair.

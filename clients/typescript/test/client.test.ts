@@ -45,7 +45,9 @@ test("an account registers, posts and survives its server's death", TEST_OPTIONS
 
   await readUntil(({ position }) => position === entry.position);
   assert.ok(entries.every(({ position }, index) => position === index + 1));
-  assert.deepEqual(entries.filter(({ kind }) => kind !== "day_end"), [registration.entry, entry]);
+  // The control entries are the servers' announcements of their version.
+  assert.ok(entries.filter(({ kind }) => kind === "control").length <= cluster.urls.length);
+  assert.deepEqual(entries.filter(({ kind }) => kind !== "day_end" && kind !== "control"), [registration.entry, entry]);
 
   const receiptPath = join(cluster.directory, "receipt.json");
   await writeFile(receiptPath, JSON.stringify(result.receipt));
@@ -59,11 +61,14 @@ test("test accounts and checkpoints are as docs/formats.md defines them", TEST_O
   const seed = createHash("sha256").update("rampart/test_account/v1\x02\x01\0\0\0\0\0\0").digest("hex");
   assert.equal((JSON.parse(await readFile(keyPath, "utf8")) as { secret_seed: string }).secret_seed, seed);
 
-  // The log has only `day_end` entries.
-  await (await fetch(`${cluster.urls[0]}/v1/entries?from=2&wait_ms=60000`)).arrayBuffer();
+  // The log has only `day_end` entries, and each server's announcement of its version.
+  for (let from = 1, controlCount = 0; controlCount < cluster.urls.length || from < cluster.urls.length + 3; from++) {
+    const page = (await (await fetch(`${cluster.urls[0]}/v1/entries?from=${from}&limit=1&wait_ms=60000`)).json()) as { entries: Entry[] };
+    controlCount += Number(page.entries[0]?.kind === "control");
+  }
   const { certificate } = (await (await fetch(`${cluster.urls[0]}/v1/checkpoint`)).json()) as { certificate: Certificate };
-  assert.ok(certificate.checkpoint.log_size >= 2);
-  assert.equal(certificate.checkpoint.day, certificate.checkpoint.log_size);
+  assert.ok(certificate.checkpoint.day >= 2);
+  assert.equal(certificate.checkpoint.day, certificate.checkpoint.log_size - cluster.urls.length);
 });
 
 test("outcomes distinguish expired, refused and unknown", TEST_OPTIONS, async (context) => {

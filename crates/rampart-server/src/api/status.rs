@@ -46,7 +46,13 @@ pub(super) fn get_status(api: &Api) -> Reply {
         member_count: committee.get_size(),
         server_count: committee.get_size(),
         configuration_number: match handle.get_role() {
-            Role::Member => consensus.configuration_number,
+            // Until a DAG has a round, consensus may not know the configuration of the stored log.
+            Role::Member => match snapshot.get_control_state() {
+                Ok(state) if consensus.round.0 == 0 => {
+                    state.get_configuration().number.max(consensus.configuration_number)
+                }
+                _ => consensus.configuration_number,
+            },
             _ => handle.get_configuration().number,
         },
         round: consensus.round,

@@ -63,14 +63,15 @@ impl Log {
         &self,
         files: &BTreeMap<String, u64>,
     ) -> io::Result<Option<LogBase>> {
+        let (snapshots, first_positions) =
+            (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
+        let mut indexes = snapshots.list_snapshots()?;
         let min_size = match files.contains_key(BASE_FILE_NAME) {
+            _ if indexes.is_empty() => None,
             true => Some(read_sealed_file(&*self.disk, BASE_FILE_NAME)?.unwrap_or_default()),
             false => self.find_uncertified_end(files)?,
         };
         let Some(min_size) = min_size else { return Ok(None) };
-        let (snapshots, first_positions) =
-            (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
-        let mut indexes = snapshots.list_snapshots()?;
         if !files.contains_key(BASE_FILE_NAME) {
             // One large block can also span segments. The backfill attaches only sealed ones, and a
             // server that lacks the others cannot vote for their seals.

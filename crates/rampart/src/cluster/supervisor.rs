@@ -136,12 +136,36 @@ impl Supervisor {
         self.cluster.clone()
     }
 
+    /// Appends the servers that `cluster add` has recorded in the manifest meanwhile, and returns them.
+    fn read_added_servers(&mut self) -> Result<Vec<ServerRecord>> {
+        let directory = self.cluster.genesis.parent().context("the genesis has no directory")?;
+        let known_count = self.cluster.servers.len();
+        let added = Vec::from_iter(Cluster::read(directory)?.servers.into_iter().skip(known_count));
+        self.cluster.servers.extend(added.iter().cloned());
+        Ok(added)
+    }
+
+    /// Makes [`Self::stop`] include the running servers that `cluster add` has added meanwhile, and
+    /// the mirrors that `cluster remove` has restarted.
+    pub fn adopt_later_processes(&mut self) -> Result<()> {
+        let added = self.read_added_servers()?;
+        for server in &self.cluster.servers {
+            if (added.contains(server) || super::mirrors::is_mirror(server))
+                && let Some(process) = ServerProcess::find(&server.home)?
+            {
+                self.processes.entry(server.index).or_insert(process);
+            }
+        }
+        Ok(())
+    }
+
     /// Stops the started processes, and updates `cluster.json`.
     pub fn stop(&mut self) -> Result<()> {
         if self.processes.is_empty() {
             return Ok(());
         }
         stop_servers(&mut std::mem::take(&mut self.processes).into_values().collect::<Vec<_>>())?;
+        self.read_added_servers()?;
         for record in &mut self.cluster.servers {
             record.pid = ServerProcess::find(&record.home)?.map(|process| process.get_pid());
         }

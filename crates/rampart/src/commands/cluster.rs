@@ -190,6 +190,7 @@ async fn run_up(arguments: &UpArguments, output: Output) -> Result<()> {
     {
         print_note(&exit_description?)?;
     }
+    supervisor.adopt_later_processes()?;
     supervisor.stop()
 }
 

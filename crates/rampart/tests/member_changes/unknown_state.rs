@@ -55,6 +55,7 @@ fn the_first_replies_after_a_restart_have_the_active_parameters() {
         };
         let (status, account) = runtime.block_on(replies).unwrap();
         assert_eq!(account.unlock_days.moderation, account.registration_day + 200);
+        assert_eq!(status.configuration_number, ConfigurationNumber(1));
         let membership = status.membership;
         assert_eq!((membership.max_faulty_count, membership.protocol_version), (1, 8));
     }

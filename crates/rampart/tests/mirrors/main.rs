@@ -160,3 +160,18 @@ fn a_mirror_of_a_cluster_outlasts_the_removal_of_its_upstreams() {
     run_command("cluster up --dir . --detach").expect_success();
     assert_eq!(json!(home.read_config().unwrap().upstreams), json!([member["api_url"]]));
 }
+
+#[test]
+fn the_end_of_a_foreground_cluster_keeps_and_stops_an_added_server() {
+    support::cores::reserve_cores();
+    let cluster = DetachedCluster(tempfile::tempdir().unwrap());
+    let run_command = |arguments: &str| run_rampart(cluster.0.path(), arguments);
+    let arguments = "cluster up --servers 1 --dir . --day-iterations 1000";
+    let mut foreground = support::command::RunningCommand::start(cluster.0.path(), arguments);
+    foreground.wait_for_output("Press Ctrl-C");
+    run_command("cluster add --dir . --mirror").expect_success();
+    foreground.send_signal(rustix::process::Signal::INT);
+    foreground.wait_for_result().expect_success();
+    assert_eq!(Cluster::read(cluster.0.path()).unwrap().servers.len(), 2);
+    assert_eq!(run_command("cluster down --dir . --json").expect_json(0)["stopped_count"], 0);
+}
