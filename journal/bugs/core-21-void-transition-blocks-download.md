@@ -11,4 +11,7 @@ A running server removes one that its peers' certificates prove void, and writes
 
 **Tests.** In `member_changes::resumes`: `a_resume_voids_an_addition_that_only_the_homes_know`, `a_restored_server_replaces_a_void_transition`, `servers_join_a_pruned_log_that_ends_before_their_chain` and `operators_discard_a_change_that_has_retired_most_keys`, which also shows that retired keys alone supply no entry.
 
+**A bug of this fix.** A mirror's ledger could drop its first target and remove the void transition before the poll of the upstreams had seen that chain. The mirror then stayed at position 0 until the next entry.
+`resume::mirrors::a_mirror_halts_after_a_rollback_of_a_key_rotation_and_starts_anew_without_its_data` showed it in about one run of nine under load. The poll now repeats its target after each change of the chain.
+
 **Cost.** That download starts 4 s late. No message or format changes.

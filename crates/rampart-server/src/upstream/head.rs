@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::{LedgerRequest, SyncReply};
 use rampart_core::{LinkEvent, Timestamp};
-use rampart_types::{Checkpoint, CommitCertificate, Epoch, Position, ServerIndex};
-use std::{collections::BTreeSet, time::Duration};
+use rampart_types::{
+    Checkpoint, CommitCertificate, ConfigurationChain, Epoch, Position, ServerIndex,
+};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The time for which an idle upstream holds a poll. It adds to the mirror's staleness.
@@ -31,8 +33,20 @@ fn get_target_key(checkpoint: &Checkpoint) -> TargetKey {
 
 /// The last certificate that the ledger has got.
 struct Target {
+    /// The chain that the ledger had published before it got the certificate.
+    chain: Arc<ConfigurationChain>,
     key: Option<TargetKey>,
     next_allowed_at: Instant,
+}
+
+impl Target {
+    fn from_stored_log(handle: &ServerHandle) -> Self {
+        Self {
+            chain: handle.get_chain(),
+            key: handle.get_view().certificate.map(|it| get_target_key(&it.checkpoint)),
+            next_allowed_at: Instant::now(),
+        }
+    }
 }
 
 /// Why a poll has failed, and the pause before the next one.
@@ -50,10 +64,9 @@ pub(crate) enum Resume {
 /// Follows the upstreams while the server is a mirror, until a resume.
 pub(crate) async fn follow_upstreams(handle: &ServerHandle) -> Resume {
     if handle.uses_upstreams() {
-        let key = handle.get_view().certificate.map(|it| get_target_key(&it.checkpoint));
         let poller = Poller {
             handle,
-            target: tokio::sync::Mutex::new(Target { key, next_allowed_at: Instant::now() }),
+            target: tokio::sync::Mutex::new(Target::from_stored_log(handle)),
             resume: Mutex::default(),
             resumed_indexes: Mutex::default(),
         };
@@ -222,6 +235,10 @@ impl Poller<'_> {
             return Ok(());
         }
         let mut target = self.target.lock().await;
+        // The ledger drops a target that its chain contradicts, and may then remove a void transition.
+        if !Arc::ptr_eq(&target.chain, &self.handle.get_chain()) {
+            *target = Target::from_stored_log(self.handle);
+        }
         let is_later_epoch = key.0 > own_epoch;
         // That upstream's next poll brings a newer certificate.
         if !is_later_epoch && (Some(key) <= target.key || Instant::now() < target.next_allowed_at) {
@@ -233,8 +250,8 @@ impl Poller<'_> {
             self.resume.lock().get_or_insert(Resume::Proven(key.0, None));
             return Ok(());
         }
-        *target =
-            Target { key: Some(key), next_allowed_at: started_at + MIN_TARGET_INTERVAL * 3 / 4 };
+        (target.key, target.next_allowed_at) =
+            (Some(key), started_at + MIN_TARGET_INTERVAL * 3 / 4);
         let request = LedgerRequest::CatchUp(certificate);
         self.handle.0.inboxes.ledger.push(LedgerInput::Request(request).into());
         Ok(())
