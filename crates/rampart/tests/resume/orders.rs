@@ -4,7 +4,7 @@ use crate::support::{TestCluster, probe::Probe, wait_until};
 use rampart_client::{FederationClient, SubmitOutcome};
 use rampart_server::{Config, Home};
 use rampart_types::{EventKind, api::DiskLimit, crypto::AccountSigner};
-use std::{fs, ops::Range, path::Path};
+use std::{fs, ops::Range, path::Path, time::Duration};
 
 const BODY: &str = "a-body-that-must-not-return";
 
@@ -118,7 +118,19 @@ fn void_order_of_pruned_segment(has_shard_stores: bool) {
         Vec::from_iter(output.lines().map(parse_line))
     };
     let mut expected = read_entries(&cluster, 0);
-    cluster.back_up_data(&[0, 1, 2, 3]);
+    // Each server can sign the plan only if the copies are equal. Seals may still extend the log.
+    let read_positions = |cluster: &TestCluster| {
+        [0, 1, 2, 3].map(|it| Probe::new(cluster, it).fetch_status().label.committed_position)
+    };
+    loop {
+        let positions = read_positions(&cluster);
+        cluster.back_up_data(&[0, 1, 2, 3]);
+        std::thread::sleep(Duration::from_secs(1));
+        if [positions, read_positions(&cluster)] == [[positions[0]; 4]; 2] {
+            break;
+        }
+        (0..4).for_each(|it| fs::remove_dir_all(cluster.get_home(it).join("backup")).unwrap());
+    }
     cluster.run_command("keygen --output policy.key --test-account 0").expect_success();
     // Two consecutive stripes change their lengths.
     let enact_order = |cluster: &TestCluster, replaced_names: &[String]| {
