@@ -50,6 +50,11 @@ impl LogReader {
         self.log.segments.get_first_position()
     }
 
+    /// Returns whether a write has failed, so that every later one fails too.
+    pub fn has_failed_write(&self) -> bool {
+        self.log.failure.get().is_some()
+    }
+
     /// Returns the first position that the server of a read-only log stores now. It may have pruned.
     pub(crate) fn read_current_first_position(&self) -> Result<Position, StoreError> {
         let manifest = read_sealed_file::<Manifest>(&*self.log.disk, MANIFEST_FILE_NAME)?;

@@ -301,7 +301,10 @@ impl Simulation {
             Task::RunLedgerJob(job) => {
                 let initial_sync_time = self.compute_sync_time(server);
                 let result = job.run(self.get_context(server));
-                if result.is_failed_write() && self.servers[server.as_usize()].is_disk_full {
+                // Some jobs, such as pruning, report a failed write only through the next one.
+                let has_failed = result.is_failed_write()
+                    || self.get_process(server).log_reader.has_failed_write();
+                if has_failed && self.servers[server.as_usize()].is_disk_full {
                     self.get_process(server).has_met_full_disk = true;
                 }
                 let task = Task::CompleteLedgerJob(Box::new(result));

@@ -284,3 +284,10 @@ fn a_server_that_follows_the_log_by_downloads_proposes_again() {
 fn a_server_that_has_installed_a_snapshot_starts_after_a_power_loss() {
     run_scenario(Scenario::draw(4_001_002_446, None).with_drawn_features()).unwrap();
 }
+
+/// A job fails on a full disk while no commit is written, and the next write follows that fault's end.
+#[test]
+fn a_failed_write_of_a_job_on_a_full_disk_explains_a_later_halt() -> TestResult {
+    run_scenario(Scenario::draw(5_000_002_037, None).with_drawn_features())?;
+    Ok(())
+}
