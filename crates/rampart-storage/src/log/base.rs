@@ -69,7 +69,7 @@ impl Log {
         let min_size = match files.contains_key(BASE_FILE_NAME) {
             _ if indexes.is_empty() => None,
             true => Some(read_sealed_file(&*self.disk, BASE_FILE_NAME)?.unwrap_or_default()),
-            false => self.find_uncertified_end(files)?,
+            false => self.has_uncertified_segments(files)?.then_some(Position(0)),
         };
         let Some(min_size) = min_size else { return Ok(None) };
         if !files.contains_key(BASE_FILE_NAME) {
@@ -94,11 +94,12 @@ impl Log {
         Ok(None)
     }
 
-    /// Returns the end of the last segments that have no certificate and exceed `flush_bytes`
-    /// together, as those decoded from shards do. A replay would hold them in memory as one block.
-    fn find_uncertified_end(&self, files: &BTreeMap<String, u64>) -> io::Result<Option<Position>> {
+    /// Returns whether consecutive segments have no certificate and exceed `flush_bytes` together, as
+    /// those decoded from shards do. A replay would hold them in memory as one block. Decoded
+    /// segments precede the snapshot that was installed, and so every stored one.
+    fn has_uncertified_segments(&self, files: &BTreeMap<String, u64>) -> io::Result<bool> {
         let first_positions = Vec::from_iter(crate::segment::list_stored_segments(files));
-        let (mut byte_count, mut end) = (0, None);
+        let mut byte_count = 0;
         for pair in first_positions.windows(2) {
             let segment = self.segments.open_segment(pair[0])?;
             byte_count = match segment.select_states(<[_]>::is_empty)? {
@@ -106,10 +107,10 @@ impl Log {
                 false => 0,
             };
             if byte_count > self.config.flush_bytes {
-                end = Some(pair[1] - 1);
+                return Ok(true);
             }
         }
-        Ok(end)
+        Ok(false)
     }
 
     /// Makes all components continue after `base`, durably, and returns the tip without a head. The
