@@ -11,7 +11,7 @@ A seed of up to 7 servers that has drawn no feature now gets all of them with a 
 |---|---|---|
 | Pruning, then changes of members, under version 8 | About 16 s, in a run that was stopped | 5 of the first 132 seeds stalled at a backlog of seals |
 | The reverse order, which does not quadruple the time before the faults, under version 9 | Not timed | 60% of the CPU time built a searcher for each erased body and file |
-| Chosen: the same, with one searcher for each body | 5 s | See below |
+| Chosen: the same, with one searcher for each body | 6 s | See below |
 
 Of about 900 new seeds from 5000000000 on, run on four builds, one failed. In 5000002037 a job's write failed on a full disk, and the server halted at its next write, after that fault had ended.
 That halt is documented, and the simulator had not attributed it to the fault. The machine had no idle time for more seeds.
