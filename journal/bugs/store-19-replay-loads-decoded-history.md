@@ -7,7 +7,7 @@ Fixed. An independent test by a model found it: without `index-manifest`, an arc
 **Fix.** If consecutive segments without a certificate exceed `flush_bytes`, the replay starts at the oldest [sealed](seed-12-replay-from-an-unsealed-snapshot.md) snapshot, as on a pruning server. The backfill then verifies and attaches them one at a time.
 The start reads this from the segments, so it also covers directories that 0.4.0 wrote.
 
-One version required a snapshot after the last such segment. The script then failed again, because the first downloaded block had extended that range beyond all sealed snapshots.
+With sealed snapshots alone the script failed again. The first guess, that no sealed snapshot followed the last segment without a certificate, was wrong: the cause was [segment-01](segment-01-restart-joins-two-segments.md).
 
 **Test.** `derived_files::an_archive_with_decoded_segments_replays_from_a_snapshot_and_attaches_them_again`.
 

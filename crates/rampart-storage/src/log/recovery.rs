@@ -149,7 +149,11 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     let LogOptions { federation, secret, config, .. } = *options;
     let (parameters, tip) = (federation.get_parameters(), manifest.tip.clone());
     let (log_size, stripe_entry_count) = (tip.get_log_size(), parameters.stripe_entry_count);
-    let positions = manifest.segment_positions.clone();
+    let mut positions = manifest.segment_positions.clone();
+    // A segment starts after an installed snapshot, and the manifest lists none beyond its tip.
+    if tip.head.is_none() && positions.last() <= Some(&log_size) {
+        positions.push(log_size + 1);
+    }
     let segments =
         SegmentSet::new(disk.clone(), secret, federation.id, stripe_entry_count, positions);
     let segments = Arc::new(segments);

@@ -167,3 +167,21 @@ fn an_archive_with_decoded_segments_replays_from_a_snapshot_and_attaches_them_ag
     federation.network.run_until(has_whole_log);
     assert_eq!(federation.read_log(3), entries);
 }
+
+#[test]
+fn a_joiner_that_restarts_between_its_backfill_and_its_first_flush_has_its_peers_segments() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    federation.seal_segments(20);
+    federation.network.servers[3].storage_config = rampart_storage::StorageConfig::default();
+    federation.network.start(3);
+    federation.wait_for_joiner();
+    federation.network.run_until(|it| it.get_process(3).log.get_first_position().0 == 1);
+    federation.network.restart(3);
+    federation.seal_segments(22);
+    federation.wait_for_joiner();
+    let [own, expected] = [3, 0].map(|server| {
+        let names = federation.network.servers[server].disk.list_files().unwrap().into_keys();
+        Vec::from_iter(names.filter(|name| name.starts_with("entries-")))
+    });
+    assert_eq!(own, expected);
+}
