@@ -15,9 +15,20 @@ None of the rejected ones was built or timed.
 | How a restart knows | `data/export-progress`: the verified ranges, with the store's URL and marker, the epoch and the log's root. It is void if the listing does not match it, as after a return to an older copy | Reading only each first page: a branch can start inside a segment. A list in the store: it can be as outdated as the objects |
 | Later damage | A scrub at 256 KiB/s, after each start and every 14 days | No scrub: a bad sector would stay until someone runs `verify`. No limit: providers charge for downloads |
 | An object of another branch | Replaced only if its certificate is of an earlier epoch. Otherwise it stays, with `export_failed` | Always replacing it: after a rollback of all servers, the export has the only copy of saved entries |
-| Void entries | Deleted | Keeping them under another name: no order can name them, so a body that is submitted again and erased would stay |
+| Void entries | [Kept under another name](#void-entries) | Deleting them, the first design: they can be the only copy of saved entries (fix-44) |
 | An object that always fails | Tasks that have not failed run first, and one failure ends the retries of a pass | Ending the pass at the first error, as before: one object with 403 stopped all others |
 | The export's end | The object `last-position`, and `--min-position` | A signed end: nothing offline can show that no newer one exists, so it would detect no more than an incomplete copy |
+
+## Void entries
+
+The first design deleted them, because no order names a void position, and warned in the manual. A test then lost the only copy of 300 saved events.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| The name | A digest of the pages, so that a repeated copy is the same object and none overwrites another | The old name with a prefix: two resumes can void the same positions |
+| Which erasure applies | One of the same event ID, or of the same account and body hash | The position: it holds another event now. Only the ID: a client signs an expired event again |
+| Which objects an erasure rewrites | Those with a keyed 64-bit hash of its ID or body, from an index in memory | Reading all at each erasure: providers charge for downloads |
+| The copy | Two streamed reads that must agree | One read into memory: a segment has up to 1 GiB, and one faulty read would lose pages |
 
 ## Measurements
 

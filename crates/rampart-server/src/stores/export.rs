@@ -4,6 +4,7 @@
 mod exporter;
 mod inventory;
 mod source;
+mod void;
 
 pub(super) use exporter::Exporter;
 
@@ -17,14 +18,15 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 
 const EXPORT_VERSION: u8 = 1;
 const SEGMENT_PREFIX: &str = "segment-";
+const VOID_PREFIX: &str = "void-";
 const DAY_PROOF_PREFIX: &str = "day-proof-";
 const GENESIS_NAME: &str = "genesis.json";
 const CHAIN_NAME: &str = "configurations.json";
 /// Holds in decimal the position up to which the export is complete, so that a partial copy fails.
 const LAST_POSITION_NAME: &str = "last-position";
 /// Each object of an export starts with one of these.
-pub(super) const OBJECT_PREFIXES: [&str; 5] =
-    [SEGMENT_PREFIX, DAY_PROOF_PREFIX, GENESIS_NAME, CHAIN_NAME, LAST_POSITION_NAME];
+pub(super) const OBJECT_PREFIXES: [&str; 6] =
+    [SEGMENT_PREFIX, VOID_PREFIX, DAY_PROOF_PREFIX, GENESIS_NAME, CHAIN_NAME, LAST_POSITION_NAME];
 /// The entries of a page, its proof and its certificate.
 const MAX_FRAME_BYTES: usize = MAX_STRIPE_PAGE_BYTES + (1 << 20);
 /// The limit on each object other than a segment.

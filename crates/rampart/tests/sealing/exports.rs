@@ -8,13 +8,16 @@ use crate::support::command::{CommandResult, RunningCommand, run_rampart};
 use crate::support::{TestCluster, mirror::TestMirror, probe::Probe, wait_until};
 use crate::{register_accounts, start_cluster, wait_for_seals};
 use rampart::cluster::Signal;
-use rampart_server::stores::HistorySource;
+use rampart_server::stores::{HistorySource, SegmentReader};
 use rampart_server::{Config, Home, RollbackDetector};
-use rampart_types::Position;
 use rampart_types::api::{CauseCode, DiskLimit};
-use std::fs;
+use rampart_types::{Entry, Position};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering::Relaxed};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+};
 
 fn format_url(path: &Path) -> String {
     format!("file://{}", path.display())
@@ -80,16 +83,52 @@ fn resume_with_discards(cluster: &TestCluster) {
     }
 }
 
+/// Returns the entries of all objects in `path` whose names start with `prefix`, by position.
+fn read_object_entries(
+    cluster: &TestCluster,
+    path: &Path,
+    prefix: &str,
+) -> BTreeMap<Position, Entry> {
+    let mut entries = BTreeMap::new();
+    for name in list_objects(&format_url(path), prefix) {
+        // The server may have replaced the object since the listing.
+        let Ok(bytes) = fs::read(path.join(name)) else { continue };
+        let mut reader = SegmentReader::new(&bytes[..]).unwrap();
+        while let Some(page) = reader.read_page().unwrap() {
+            let (page_entries, _) = page.verify_inclusion(&cluster.federation.id).unwrap();
+            entries.extend(page_entries.into_iter().map(|entry| (entry.position, entry)));
+        }
+    }
+    entries
+}
+
+/// Signs a registration with `body` and the key `BODY.json`, saves it through server 1, and returns its position.
+fn submit_body(cluster: &TestCluster, body: &str) -> Position {
+    let url = cluster.get_url(1);
+    let arguments =
+        format!("submit --json --server {url} --key {body}.json --kind registration --body {body}");
+    let reply = run_rampart(cluster.get_directory(), &arguments).expect_json(0);
+    Position(reply["entry"]["position"].as_u64().unwrap())
+}
+
 #[test]
-fn a_resume_replaces_the_void_segments_and_verify_refuses_two_branches() {
+fn a_resume_moves_void_entries_to_erasable_objects_and_verify_refuses_two_branches() {
     let mut cluster = start_cluster();
     let path = start_export(&mut cluster, 1, "export");
     register_accounts(&cluster, 0..300);
     cluster.kill(0);
+    for arguments in ["erased.json --test-account 5001", "kept.json --test-account 5002"] {
+        run_rampart(cluster.get_directory(), &format!("keygen --output {arguments}"))
+            .expect_success();
+    }
+    let [erased_position, kept_position] = ["erased", "kept"].map(|it| submit_body(&cluster, it));
     register_accounts(&cluster, 300..1700);
     wait_for_seals(&Probe::new(&cluster, 1), 4);
     wait_for_valid_export(&cluster, 1, &path);
     (1..4).for_each(|server| cluster.wipe(server));
+    let mut void_entries =
+        read_object_entries(&cluster, &path, "segment-").split_off(&erased_position);
+    assert!(!void_entries[&kept_position].is_stub());
     let void_objects: Vec<_> =
         list_segments(&path).into_iter().map(|it| (fs::read(&it).unwrap(), it)).collect();
     (0..4).for_each(|server| cluster.start_server(server));
@@ -105,6 +144,23 @@ fn a_resume_replaces_the_void_segments_and_verify_refuses_two_branches() {
     register_accounts(&cluster, 2000..4600);
     wait_for_seals(&probes[1], void_objects.len() as u64 + 2);
     assert_equal_entries(&cluster, &path, wait_for_valid_export(&cluster, 1, &path));
+    let has_entries = |cluster: &TestCluster, expected: &BTreeMap<Position, Entry>| {
+        let entries = read_object_entries(cluster, &path, "void-");
+        expected.iter().all(|(position, entry)| entries.get(position) == Some(entry))
+    };
+    assert!(has_entries(&cluster, &void_entries), "the export has lost void entries");
+
+    // The event has another ID and position than the void one with its body.
+    let position = submit_body(&cluster, "erased");
+    run_rampart(cluster.get_directory(), &format!("erase --home server-1 --position {position}"))
+        .expect_success();
+    void_entries.get_mut(&erased_position).unwrap().remove_body();
+    let is_erased = |cluster: &TestCluster| {
+        let names = list_objects(&format_url(&path), "void-");
+        let first_positions = BTreeSet::from_iter(names.iter().map(|it| it.split('-').nth(1)));
+        first_positions.len() == names.len() && has_entries(cluster, &void_entries)
+    };
+    wait_until("the void body is gone", || is_erased(&cluster));
 
     // Release 0.4.0 has left such exports.
     cluster.kill(1);
@@ -113,6 +169,7 @@ fn a_resume_replaces_the_void_segments_and_verify_refuses_two_branches() {
     cluster.start_server(1);
     cluster.wait_until_current(&[1]);
     assert_equal_entries(&cluster, &path, wait_for_valid_export(&cluster, 1, &path));
+    wait_until("the void body is gone again", || is_erased(&cluster));
 }
 
 #[test]

@@ -5,17 +5,20 @@
 
 use super::inventory::Inventory;
 use super::source::{BodyRules, LogSource, ObjectError, SegmentPlan};
-use super::{CHAIN_NAME, DAY_PROOF_PREFIX, GENESIS_NAME, LAST_POSITION_NAME, SegmentName};
+use super::void::{SourceObject, VoidObjects, keep_void_chain};
+use super::{
+    CHAIN_NAME, DAY_PROOF_PREFIX, GENESIS_NAME, LAST_POSITION_NAME, SegmentName, VOID_PREFIX,
+};
 use crate::stores::{RetryDelay, StoreUrl, UploadSettings};
 use crate::stores::{ownership::StoreOwner, transfer::ObjectSink};
 use crate::{Home, ServerHandle};
-use rampart_core::ledger::{DayRecordKey, sealing::SharedLog};
+use rampart_core::ledger::{DayRecordKey, ObjectStore, sealing::SharedLog};
 use rampart_types::api::ConfigurationsReply;
-use rampart_types::{BodyPolicy, ConfigurationNumber, Day, Position};
+use rampart_types::{BodyPolicy, ConfigurationNumber, Day, Epoch, ErasureTarget, Position};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use std::{io, io::ErrorKind, iter::successors};
+use std::{io, io::ErrorKind, iter::successors, sync::Arc};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// An idle exporter checks this often that the store is still there, with one request.
@@ -40,6 +43,7 @@ pub(in crate::stores) struct Exporter {
     url: StoreUrl,
     writer: (StoreOwner, UploadSettings),
     inventory: Option<Inventory>,
+    void_objects: VoidObjects,
     /// The last failure of each pending task, by the name of its object.
     failures: BTreeMap<String, Failure>,
     /// The bodies that neither the log nor the peers had, although no rule withholds them.
@@ -70,6 +74,10 @@ enum Task {
     Segment(SegmentTask),
     /// The name and the contents of a day proof or of the genesis file.
     Metadata(String, Vec<u8>),
+    /// The name of a void object that may have a withheld body.
+    VoidObject(String),
+    /// A withheld event that may repeat a void one.
+    VoidTarget(ErasureTarget),
     Chain,
     LastPosition,
 }
@@ -102,7 +110,8 @@ impl Task {
     fn format_object_name(&self) -> String {
         match self {
             Self::Segment(task) => task.plan.name.to_string(),
-            Self::Metadata(name, _) => name.clone(),
+            Self::Metadata(name, _) | Self::VoidObject(name) => name.clone(),
+            Self::VoidTarget(it) => format!("{VOID_PREFIX}* without the body at {}", it.position),
             Self::Chain => CHAIN_NAME.to_owned(),
             Self::LastPosition => LAST_POSITION_NAME.to_owned(),
         }
@@ -113,6 +122,8 @@ impl Task {
     fn get_priority(&self) -> (u8, u64) {
         match self {
             Self::Segment(task) if task.may_remove_body() => (0, 0),
+            Self::VoidTarget(_) => (0, 1),
+            Self::VoidObject(_) => (0, 2),
             Self::Segment(task) if task.stored_names.is_empty() => (2, 0),
             Self::Segment(task) => (3, u64::MAX - task.plan.name.first_position.0),
             Self::Metadata(..) | Self::Chain => (1, 0),
@@ -141,6 +152,7 @@ impl Exporter {
             url,
             writer,
             inventory: None,
+            void_objects: VoidObjects::new(handle),
             failures: BTreeMap::new(),
             unobtained_positions: BTreeSet::new(),
             unobtained_since: None,
@@ -215,9 +227,15 @@ impl Exporter {
         let mut inventory = match self.inventory.take() {
             Some(inventory) if inventory.listed_at.elapsed() < LISTING_INTERVAL => inventory,
             _ => {
-                Inventory::open(&self.home, &self.url, &self.writer, self.handle.get_log_reader())?
+                let log = self.handle.get_log_reader();
+                let inventory = Inventory::open(&self.home, &self.url, &self.writer, log)?;
+                self.void_objects.refresh_names(&*inventory.store.objects)?;
+                inventory
             }
         };
+        if !self.void_objects.is_empty() {
+            self.void_objects.set_targets(rules.list_all_targets());
+        }
         let (tasks, has_day_proofs) = self.list_tasks(&inventory, &rules)?;
         let names: BTreeSet<_> = tasks.iter().map(Task::format_object_name).collect();
         self.failures.retain(|name, _| names.contains(name));
@@ -273,6 +291,8 @@ impl Exporter {
         if is_end_due && has_all_tasks && !tasks.iter().any(has_failed) {
             tasks.push(Task::LastPosition);
         }
+        tasks.extend(self.void_objects.list_unknown_targets().into_iter().map(Task::VoidTarget));
+        tasks.extend(self.void_objects.list_affected_names().into_iter().map(Task::VoidObject));
         tasks.sort_by_key(Task::get_priority);
         Ok((tasks, has_day_proofs))
     }
@@ -362,9 +382,22 @@ impl Exporter {
                 inventory.write_metadata(name, bytes)?;
                 inventory.verified_metadata.insert(name.clone());
             }
+            Task::VoidObject(name) => {
+                let store = &inventory.store.objects;
+                self.void_objects.remove_bodies(&SourceObject {
+                    store,
+                    name,
+                    ignores_read_error: false,
+                })?
+            }
+            Task::VoidTarget(target) => self.void_objects.look_up_target(&self.source, *target)?,
             Task::Chain => self.write_chain(inventory)?,
             // It states that the export is complete up to that position.
-            Task::LastPosition if self.failures.keys().any(|it| it != LAST_POSITION_NAME) => {}
+            Task::LastPosition
+                if self
+                    .failures
+                    .keys()
+                    .any(|it| it != LAST_POSITION_NAME && !it.starts_with(VOID_PREFIX)) => {}
             Task::LastPosition => {
                 let position = inventory.get_last_position();
                 inventory.write_metadata(LAST_POSITION_NAME, format!("{position}\n").as_bytes())?;
@@ -378,15 +411,43 @@ impl Exporter {
         let chain = self.handle.get_chain();
         let number = Some(chain.get_latest_configuration().number);
         if inventory.chain_number != number {
-            let bytes = serde_json::to_vec(&ConfigurationsReply::from(&*chain))?;
-            inventory.write_metadata(CHAIN_NAME, &bytes)?;
+            let reply = ConfigurationsReply::from(&*chain);
+            if self.has_resumed() {
+                keep_void_chain(&inventory.store.objects, &reply.configurations)?;
+            }
+            inventory.write_metadata(CHAIN_NAME, &serde_json::to_vec(&reply)?)?;
             inventory.chain_number = number;
         }
         Ok(())
     }
 
+    fn has_resumed(&self) -> bool {
+        let head = self.handle.get_log_reader().get_head();
+        head.is_some_and(|it| it.certificate.checkpoint.commit_index.get_epoch() > Epoch(0))
+    }
+
+    /// Must precede the replacement or removal of the object `name`, unless that is of this log.
+    fn keep_void_entries(
+        &mut self,
+        store: &Arc<dyn ObjectStore>,
+        name: &SegmentName,
+        task: &SegmentTask,
+    ) -> io::Result<()> {
+        // A bad sector must not keep a body, and a transient error must not lose void entries.
+        let failure_count = self.failures.get(&task.plan.name.to_string()).map(|it| it.count);
+        let ignores_read_error = task.may_remove_body()
+            && (!self.has_resumed() || failure_count == Some(MAX_COUNTED_FAILURES));
+        self.void_objects
+            .set_targets(BodyRules::read(&self.handle, &BTreeSet::new()).list_all_targets());
+        self.void_objects.keep_segment(&SourceObject {
+            store,
+            name: &name.to_string(),
+            ignores_read_error,
+        })
+    }
+
     /// Leaves the planned object as the only one of its segment. An object without a seal is removed
-    /// unless it is of this log.
+    /// unless it is of this log. Void entries are copied first.
     fn export_segment(&mut self, inventory: &mut Inventory, task: &SegmentTask) -> io::Result<()> {
         let (plan, store) = (&task.plan, inventory.store.objects.clone());
         let mut intact_name = None;
@@ -399,9 +460,13 @@ impl Exporter {
                     Ok(_) => {}
                     Err(ObjectError::Defective(reason)) => {
                         tracing::warn!(%name, reason, "an exported object is not valid");
+                        self.keep_void_entries(&store, name, task)?;
                         continue;
                     }
-                    Err(ObjectError::Unavailable(_)) if task.may_remove_body() => continue,
+                    Err(ObjectError::Unavailable(_)) if task.may_remove_body() => {
+                        self.keep_void_entries(&store, name, task)?;
+                        continue;
+                    }
                     Err(error) => return Err(io::Error::other(error)),
                 }
             }

@@ -7,9 +7,10 @@ use rampart_core::ledger::{ObjectStore, ServedLog, StoreError};
 use rampart_storage::LogReader;
 use rampart_types::api::{EntryPage, MAX_STRIPE_PAGE_BYTES};
 use rampart_types::{
-    BodyPolicy, Checkpoint, CommitCertificate, Digest, Entry, ErasureTarget, Position, encode,
+    BodyPolicy, Checkpoint, CommitCertificate, Digest, Entry, ErasureTarget, EventId, Position,
+    encode,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Write};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -19,7 +20,8 @@ type Stripe = Vec<(EntryPage, Vec<Entry>)>;
 /// Why a stored object does not count.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ObjectError {
-    /// It is missing or damaged, or a resume has voided it. It may be replaced.
+    /// It is missing or damaged, or a resume has voided it. It may be replaced once its
+    /// void entries have a copy.
     #[error("{0}")]
     Defective(String),
     /// It may be the only copy of saved entries, so it must stay.
@@ -44,7 +46,7 @@ pub(super) struct BodyRules {
     /// The certified policy, and the one that the log's reads apply. Either can be ahead, and only
     /// the second has the orders that a resume has voided.
     policies: [BodyPolicy; 2],
-    erased_targets: BTreeMap<Position, ErasureTarget>,
+    erased_targets: BTreeSet<ErasureTarget>,
     missing_positions: BTreeSet<Position>,
 }
 
@@ -100,7 +102,7 @@ impl BodyRules {
     pub fn read(handle: &ServerHandle, unobtained_positions: &BTreeSet<Position>) -> Self {
         let log = handle.get_log_reader();
         // After `erase --undo`, the log omits a body until it has loaded the new `erased.json`.
-        let build_target = |(id, position)| (position, ErasureTarget { position, id });
+        let build_target = |(id, position)| ErasureTarget { position, id };
         let missing_positions = log.iter_missing_bodies(log.get_first_position());
         Self {
             policies: [handle.get_body_policy(), log.get_body_policy()],
@@ -109,10 +111,22 @@ impl BodyRules {
         }
     }
 
+    /// Returns the withheld events of the whole log, and those of voided erasures.
+    pub fn list_all_targets(&self) -> Vec<ErasureTarget> {
+        let positions = Position(0)..=Position(u64::MAX);
+        let ordered_targets =
+            self.policies.iter().flat_map(move |it| it.list_withheld_targets(positions.clone()));
+        BTreeSet::from_iter(ordered_targets.chain(self.erased_targets.iter().copied()))
+            .into_iter()
+            .collect()
+    }
+
     pub fn plan_segment(&self, positions: RangeInclusive<Position>) -> SegmentPlan {
         let ordered_targets =
             self.policies.iter().flat_map(|it| it.list_withheld_targets(positions.clone()));
-        let erased_targets = self.erased_targets.range(positions.clone()).map(|it| *it.1);
+        let build_bound = |position, byte| ErasureTarget { position, id: EventId([byte; 32]) };
+        let bounds = build_bound(*positions.start(), 0)..=build_bound(*positions.end(), u8::MAX);
+        let erased_targets = self.erased_targets.range(bounds).copied();
         let withheld_targets: BTreeSet<_> = ordered_targets.chain(erased_targets).collect();
         let mut missing_positions =
             Vec::from_iter(self.missing_positions.range(positions.clone()).copied());
@@ -239,6 +253,11 @@ impl LogSource {
             }
         }
         Ok((writer.finish_segment()?, stub_positions))
+    }
+
+    pub fn read_entry(&self, position: Position) -> io::Result<Entry> {
+        let stripe = self.read_stripe(&(position..=position))?;
+        Ok(iter_entries(&stripe).next().expect("a stripe has an entry").clone())
     }
 
     /// Reads a stripe from the log, or from the peers if it is pruned.
