@@ -1,6 +1,7 @@
 //! Accepts and dials connections. Either end of a pair dials while the pair has no live link.
 
 use super::dial::{DialTarget, dial_peer};
+use super::former_addresses::{FormerAddresses, is_peer};
 use super::handshake::{Connection, HandshakeError};
 use super::resolver::Resolver;
 use super::unauthenticated::{Source, UnauthenticatedConnections};
@@ -14,7 +15,7 @@ use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration}
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// Each of this many slots starts one dial in every [`DIAL_SPACING`]. Timers fire only when the
 /// thread is scheduled, so a starved process starts fewer handshakes and none times out.
@@ -28,11 +29,16 @@ const MAX_LINK_BURST: usize = 16;
 const LINKS_PER_SECOND: f64 = 2.0;
 /// The addresses of one peer's name that count as listed: enough for IPv4 and IPv6.
 const MAX_LISTED_SOURCE_COUNT: usize = 2;
+/// The number of former addresses that are probed at once.
+const MAX_PROBE_COUNT: usize = 8;
 
 struct Connector {
     own_id: MemberId,
     /// The configured addresses of the founders.
     addresses: Vec<(MemberId, PeerAddress)>,
+    former_addresses: Mutex<FormerAddresses>,
+    /// For each peer, the last address of another server at which its key has answered.
+    observed_addresses: Mutex<BTreeMap<MemberId, PeerAddress>>,
     settings: LinkSettings,
     peers: Arc<PeerTable>,
     counters: NetworkCounters,
@@ -54,7 +60,7 @@ struct Dialler {
     tried_addresses: Mutex<BTreeMap<usize, Vec<SocketAddr>>>,
 }
 
-/// Spawns one task that accepts, and one that dials each peer.
+/// Spawns one task that accepts, one that dials each peer, and one that probes former addresses.
 pub(super) fn spawn_tasks(
     setup: &NetworkSetup,
     listener: TcpListener,
@@ -62,9 +68,13 @@ pub(super) fn spawn_tasks(
 ) -> io::Result<JoinSet<()>> {
     let founder_ids = setup.federation.genesis.servers.iter().map(|it| MemberId(it.identity_key.0));
     let link_budget = TokenBucket::new(LINKS_PER_SECOND);
+    let addresses = Vec::from_iter(founder_ids.zip(setup.addresses.clone()));
+    let former_addresses = FormerAddresses::new(addresses.clone(), setup.peers.get_directory());
     let connector = Arc::new(Connector {
         own_id: setup.own_id,
-        addresses: founder_ids.zip(setup.addresses.clone()).collect(),
+        addresses,
+        former_addresses: Mutex::new(former_addresses),
+        observed_addresses: Mutex::default(),
         settings: setup.settings,
         peers: setup.peers.clone(),
         counters: setup.counters.clone(),
@@ -76,6 +86,7 @@ pub(super) fn spawn_tasks(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(connector.clone().accept_connections(listener));
+    tasks.spawn(connector.clone().probe_former_addresses());
     tasks.spawn(connector.dial_peers(setup.get_own_index()));
     Ok(tasks)
 }
@@ -89,6 +100,7 @@ impl Connector {
                 ..directory.borrow_and_update().get_entries().len())
                 .map(|index| ServerIndex(index as u16))
                 .collect();
+            self.former_addresses.lock().set_directory(self.peers.get_directory());
             // Dials start in this order. When all servers start together, each therefore dials the half
             // of the ring after it while the other half dials it, and few pairs connect twice.
             peers.sort_by_key(|peer| (*peer <= own_index, *peer));
@@ -100,6 +112,66 @@ impl Connector {
                 );
             }
             directory.changed().await.expect("the connector holds the table of peers");
+        }
+    }
+
+    /// Finds the members that have taken over a former member's address, while this server lacks a quorum.
+    async fn probe_former_addresses(self: Arc<Self>) {
+        loop {
+            sleep(self.settings.max_dial_backoff).await;
+            let addresses = self.former_addresses.lock().list_addresses();
+            let mut probes = JoinSet::new();
+            for address in addresses {
+                let Some(own_index) = self.find_isolated_index() else { break };
+                if probes.len() == MAX_PROBE_COUNT {
+                    probes.join_next().await;
+                }
+                let connector = self.clone();
+                probes.spawn(async move {
+                    let probe = Box::pin(connector.probe_address(&address, own_index));
+                    if let Ok(Err(error)) = timeout(
+                        connector.settings.get_dial_timeout()
+                            + connector.settings.get_link_timeout(),
+                        probe,
+                    )
+                    .await
+                    {
+                        connector.observe_address(address, &error);
+                    }
+                });
+            }
+            probes.join_all().await;
+        }
+    }
+
+    /// Returns this server's peer index, if it is a peer and has no links to a quorum.
+    fn find_isolated_index(&self) -> Option<ServerIndex> {
+        let directory = self.peers.get_directory();
+        let own_index = directory.find_by_id(&self.own_id)?;
+        let members = directory.get_members().collect_peers();
+        let linked_members =
+            members.iter().filter(|it| *it == own_index || self.peers.has_live_link(*it));
+        let lacks_quorum = linked_members.count() < self.peers.get_committee().get_quorum();
+        (lacks_quorum && is_peer(&directory, &self.own_id)).then_some(own_index)
+    }
+
+    /// No peer has `own_index`, so the handshake ends before the hellos with the error that names the peer.
+    async fn probe_address(
+        &self,
+        address: &PeerAddress,
+        own_index: ServerIndex,
+    ) -> Result<(), HandshakeError> {
+        let socket = TcpStream::connect(&self.resolver.resolve_address(address).await?[..]).await?;
+        self.network.identity.authenticate(socket, Some(own_index)).await.map(drop)
+    }
+
+    /// Lets the dialler of the peer that `error` names use `address`.
+    fn observe_address(&self, address: PeerAddress, error: &HandshakeError) {
+        if let HandshakeError::UnexpectedPeer(peer) = error {
+            let directory = self.peers.get_directory();
+            let mut addresses = self.observed_addresses.lock();
+            addresses.retain(|id, _| is_peer(&directory, id));
+            addresses.insert(directory.get_entries()[peer.as_usize()].id, address);
         }
     }
 
@@ -177,6 +249,9 @@ impl Dialler {
             if self.wait_for_dial_slot().await {
                 let result = Box::pin(self.dial()).await;
                 let address = self.select_address(self.attempt_count.load(Relaxed));
+                if let (Some((_, address)), Err(error)) = (&address, &result) {
+                    self.connector.observe_address(address.clone(), error);
+                }
                 let address = address.map(|it| it.1.to_string()).unwrap_or_default();
                 let mismatch = result.as_ref().err().and_then(HandshakeError::get_mismatch);
                 peers.set_mismatch(peer, mismatch);
@@ -208,7 +283,7 @@ impl Dialler {
         }
     }
 
-    /// Returns the configured address, the announced one or a hint, with its index. Attempts take them
+    /// Returns the configured address, the announced one, a hint or the observed one, with its index. Attempts take them
     /// in turn, because any can be outdated, and the configured one can be a private route.
     fn select_address(&self, attempt_number: usize) -> Option<(usize, PeerAddress)> {
         let Connector { peers, addresses, own_id, .. } = &*self.connector;
@@ -221,6 +296,8 @@ impl Dialler {
             entry.iter_addresses().filter_map(|it| PeerAddress::parse_destination(it).ok());
         let others = others.filter(|it| Some(it) != configured);
         let mut addresses: Vec<_> = configured.cloned().into_iter().chain(others).collect();
+        let observed = self.connector.observed_addresses.lock().get(&entry.id).cloned();
+        addresses.extend(observed.filter(|it| !addresses.contains(it)));
         let index = attempt_number.checked_rem(addresses.len())?;
         Some((index, addresses.swap_remove(index)))
     }

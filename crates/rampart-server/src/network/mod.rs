@@ -9,6 +9,7 @@ mod connector;
 mod counters;
 mod dial;
 mod event_loop;
+mod former_addresses;
 mod frame;
 mod handshake;
 mod inbound;

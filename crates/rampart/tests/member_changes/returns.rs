@@ -34,8 +34,8 @@ fn init_names_the_missing_page_of_the_chain() {
     assert!(result.stderr.contains("/v1/configurations?after=0"), "{}", result.stderr);
 }
 
-#[test]
-fn the_last_founder_returns_to_members_that_have_never_linked_to_it() {
+/// Stops founder 3, replaces the other founders with servers 4 to 6, and then stops all servers.
+fn replace_founders_of_absent_server() -> TestFederation {
     let mut federation = TestFederation::start_with_day_duration(4, 7, 600_000);
     federation.kill(3);
     (4..7).for_each(|index| federation.start_joiner(index, ""));
@@ -46,8 +46,27 @@ fn the_last_founder_returns_to_members_that_have_never_linked_to_it() {
     for index in 0..3 {
         federation.wait_for_status(index, "role", "removed");
     }
-    // The founder's address must outlast the processes that have received it.
     [0, 1, 2, 4, 5, 6].into_iter().for_each(|index| federation.kill(index));
+    federation
+}
+
+#[test]
+fn the_last_founder_returns_to_members_that_have_never_linked_to_it() {
+    // The founder's address must outlast the processes that have received it.
+    let mut federation = replace_founders_of_absent_server();
+    (3..7).for_each(|index| federation.start_server(index));
+    federation.wait_for_members(&[3, 4, 5, 6], 1);
+}
+
+#[test]
+fn a_founder_that_moves_returns_through_a_member_at_a_former_members_address() {
+    let mut federation = replace_founders_of_absent_server();
+    let former_address = federation.get_home(0).read_config().unwrap().peer_listen_address;
+    for (index, address) in [(3, federation.get_unused_address(0)), (4, former_address)] {
+        federation.move_server(index, address);
+        let (home, public_address) = (federation.get_home(index), Some(address.into()));
+        home.write_config(&Config { public_address, ..home.read_config().unwrap() }).unwrap();
+    }
     (3..7).for_each(|index| federation.start_server(index));
     federation.wait_for_members(&[3, 4, 5, 6], 1);
 }
