@@ -14,4 +14,4 @@ From protocol 9 on the execution enforces it, and the proposal outlasts its prop
 
 **Tests.** `control::tests::orders::a_passed_change_of_the_policy_suspends_enactments_after_it_has_lost_its_quorum` and the test after it.
 
-**Cost.** A change of the execution in protocol 9. After many rotations, a proposal that never passed can delay enactments until `f + 1` members vote no, or for at most 30 days.
+**Cost.** A change of the execution in protocol 9. This estimate also let a proposal that never passed delay enactments, so fix-45 has replaced it with recorded facts.

@@ -63,6 +63,8 @@ pub enum DayRecordKey {
     ReplayKeys(u64),
     /// One of two copies of the control state, with the position that it follows.
     ControlState(u64),
+    /// The positions of the proposals' events, which the copies of the control state lack.
+    ProposalOrigins,
     /// The last presented certificate that the log did not reach at once.
     Evidence,
     /// The element of the chain that leads to this configuration (M10).

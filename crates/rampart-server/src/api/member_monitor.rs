@@ -3,7 +3,7 @@
 use super::membership::find_waiting_reason;
 use crate::{Home, ServerHandle, files::read_json, read_clock};
 use rampart_core::ledger::control::{
-    ControlState, DagSample, MemberObserver, Observations, Stage, VotePolicy,
+    ControlState, DagSample, MemberObserver, Observations, VotePolicy,
 };
 use rampart_storage::atomic_file::replace_file;
 use rampart_types::api::{MembershipStatus, ServerState};
@@ -130,7 +130,7 @@ fn build_report(
         upgraded_member_count: state
             .count_members_with_version(configuration.protocol_version.saturating_add(1)),
         open_proposal_count: (proposals.clone())
-            .filter(|it| it.progress.stage == Stage::Voting || it.progress.is_passed())
+            .filter(|it| it.progress.is_voting() || it.progress.is_passed())
             .count(),
         unvoted_proposal_count: own
             .map_or(0, |(_, index)| proposals.filter(|it| it.lacks_vote(index)).count()),

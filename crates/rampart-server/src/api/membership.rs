@@ -198,7 +198,7 @@ fn describe_progress<'a>(
     let configuration = state.get_configuration();
     let silent_names: Vec<_> = silent_descriptors.into_iter().map(|it| &it.content.name).collect();
     let (stage, reason) = match &progress.stage {
-        Stage::Voting => {
+        Stage::Voting | Stage::Reopened => {
             let quorum = configuration.get_committee().get_quorum();
             (StageName::Voting, format!("it waits for {quorum} yes votes"))
         }

@@ -104,6 +104,7 @@ impl DayRecords {
 fn format_file_name(key: DayRecordKey) -> String {
     match key {
         DayRecordKey::ControlState(slot) => format!("control-state-{slot}"),
+        DayRecordKey::ProposalOrigins => "proposal-origins".to_owned(),
         DayRecordKey::Progress => "day-progress".to_owned(),
         DayRecordKey::Evidence => "evidence".to_owned(),
         DayRecordKey::Transition(number) => format!("transition-{number}"),

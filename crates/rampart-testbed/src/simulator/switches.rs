@@ -4,7 +4,6 @@ use super::scenario::{choose, create_random};
 use super::simulation::Action as SimulationAction;
 use super::{Scenario, Simulation};
 use rampart_core::consensus::{Admission, ConsensusInput};
-use rampart_core::ledger::control::Stage;
 use rampart_types::crypto::verify_events;
 use rampart_types::{
     AccountKey, Action, EventHeader, EventKind, MAX_PROTOCOL_VERSION, Nonce, ParameterValue,
@@ -121,7 +120,7 @@ impl Simulation {
             .iter()
             .next()?;
         let proposal = state.get_proposals().get(&self.keys.member_ids[proposer.as_usize()]);
-        if let Some(proposal) = proposal.filter(|it| it.progress.stage == Stage::Voting) {
+        if let Some(proposal) = proposal.filter(|it| it.progress.is_voting()) {
             let vote = Record::Vote { proposal_id: proposal.id, is_yes: true };
             return (!proposal.yes_votes.contains(own_index)).then_some(vote);
         }

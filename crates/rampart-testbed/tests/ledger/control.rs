@@ -92,6 +92,29 @@ fn restart_reads_only_the_entries_after_either_stored_copy() {
 }
 
 #[test]
+fn restart_restores_the_origin_of_a_proposal_from_its_record_or_from_the_log() {
+    for has_record in [true, false] {
+        let mut federation = TestFederation::start(4, 1);
+        let (name, value) = ("erasure_policy.grace_days".into(), ParameterValue::Integer(2));
+        let record = Record::Propose(vec![Action::SetParameter { name, value }]);
+        let proposal = sign_record(&federation, 0, &record);
+        federation.commit(std::slice::from_ref(&proposal));
+        federation.commit_votes(70, 100);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.network.stop(0);
+        if has_record {
+            corrupt_event(&federation.network.servers[0].disk, &proposal);
+        } else {
+            let key = DayRecordKey::ProposalOrigins;
+            open_log_store(&federation, 0).write_day_record(key, b"damaged").unwrap();
+        }
+        federation.network.start(0);
+        let state = wait_for_state(&mut federation, 0);
+        assert!(state.is_at_origin(state.get_proposals().values().next().unwrap()), "{has_record}");
+    }
+}
+
+#[test]
 fn restart_ignores_copies_of_another_branch_and_beyond_the_log() {
     let (mut federation, _) = create_long_log();
     let (mut store, state) =

@@ -34,7 +34,7 @@ fn control_load_reaches_every_stage_and_verdict() {
             }
             observations.extend(state.get_proposals().values().map(|it| match it.progress.stage {
                 _ if it.progress.abort_count > 0 => "aborted",
-                Stage::Voting => "voting",
+                Stage::Voting | Stage::Reopened => "voting",
                 Stage::Queued => "queued",
                 Stage::Pending => "pending",
                 Stage::Void(_) => "void",

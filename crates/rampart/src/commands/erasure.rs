@@ -191,7 +191,7 @@ fn describe_erasures(Labelled { label, body: reply }: &Labelled<ErasuresReply>) 
         }
     };
     if reply.is_enactment_suspended {
-        lines.push("A passed proposal changes the policy. It suspends all enactments, and will cancel the open orders.".to_owned());
+        lines.push("A change of the policy has passed, or this server cannot rule that out. It suspends enactments, and its activation cancels the open orders.".to_owned());
     }
     for order in &reply.unapproved_orders {
         let keys: Vec<_> = order.keys.iter().map(|key| key.to_string()[..12].to_owned()).collect();

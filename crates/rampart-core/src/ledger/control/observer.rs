@@ -1,6 +1,6 @@
 //! Measures for how long this server has missed each member, and each endorsement's age (M3).
 
-use super::{ControlState, Stage, VotePolicy};
+use super::{ControlState, VotePolicy};
 use crate::Timestamp;
 use rampart_types::{ConfigurationNumber, EventId, MemberId, Round, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -112,7 +112,7 @@ impl MemberObserver {
         self.active_members = active.iter().map(|it| it.0).collect();
 
         let endorsed = state.get_proposals().values().filter(|proposal| {
-            proposal.progress.stage == Stage::Voting && policy.is_endorsed(configuration, proposal)
+            proposal.progress.is_voting() && policy.is_endorsed(configuration, proposal)
         });
         *endorsed_ms = extend_durations(endorsed_ms, endorsed.map(|it| it.id), interval_ms);
     }

@@ -1,7 +1,7 @@
 //! The proposals for which a server votes without its operator (M3).
 
 use super::queue::keeps_no_votes;
-use super::{ControlState, Observations, PROPOSAL_LIFETIME_DAYS, Proposal, Stage, plan_proposal};
+use super::{ControlState, Observations, PROPOSAL_LIFETIME_DAYS, Proposal, plan_proposal};
 use rampart_types::{
     Action, Configuration, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, MemberId, ParameterValue,
     Record,
@@ -111,7 +111,7 @@ fn is_permitted(action: &Action) -> bool {
 impl Proposal {
     /// Returns whether the proposal has not passed, and `member` has not voted on it.
     pub fn lacks_vote(&self, member: rampart_types::ServerIndex) -> bool {
-        self.progress.stage == Stage::Voting && !(self.yes_votes | self.no_votes).contains(member)
+        self.progress.is_voting() && !(self.yes_votes | self.no_votes).contains(member)
     }
 }
 

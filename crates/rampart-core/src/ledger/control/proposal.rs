@@ -29,6 +29,9 @@ pub enum Stage {
     Pending,
     Void(ChangeError),
     Activated(ConfigurationNumber),
+    /// Like `Voting`, for a proposal that has passed and then lost its quorum in a change. Before
+    /// protocol version 9, such a proposal returns to `Voting`.
+    Reopened,
 }
 
 /// What the queue of M4 records about a proposal or request.
@@ -46,6 +49,11 @@ pub struct Progress {
 impl Progress {
     pub(super) fn new(stage: Stage, now: LogTime) -> Self {
         Self { stage, expiry_day: now.day + PROPOSAL_LIFETIME_DAYS, queued_at: now, abort_count: 0 }
+    }
+
+    /// Returns whether it waits for yes votes.
+    pub fn is_voting(&self) -> bool {
+        matches!(self.stage, Stage::Voting | Stage::Reopened)
     }
 
     /// Returns whether it is authorized, and neither void nor activated.

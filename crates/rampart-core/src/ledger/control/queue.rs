@@ -26,7 +26,7 @@ impl Proposal {
     /// Passes or cancels the proposal if its votes say so, and returns whether it has done either.
     pub(super) fn count_votes(&mut self, committee: Committee, now: LogTime) -> bool {
         let progress = &mut self.progress;
-        if progress.stage == Stage::Voting && self.yes_votes.len() >= committee.get_quorum() {
+        if progress.is_voting() && self.yes_votes.len() >= committee.get_quorum() {
             let result = verify_descriptors(self.actions.iter().filter_map(Action::get_descriptor));
             progress.stage = result.map_or_else(Stage::Void, |()| Stage::Queued);
             progress.queued_at = now;
@@ -82,12 +82,9 @@ impl ControlState {
         state.cancel_orders(&change);
         let members = &state.members;
         state.handover.record_change(&previous, members, &state.announcements, now);
-        // From protocol version 9 on, an open proposal outlasts the member that has created it.
-        state.proposals.retain(|member_id, it| {
-            let is_open = matches!(it.progress.stage, Stage::Voting | Stage::Queued);
-            members.find_by_id(member_id).is_some()
-                || (is_open && previous.configuration.protocol_version >= 9)
-        });
+        // From protocol version 9 on, a proposal outlasts the member that has created it.
+        let is_from_version_9 = previous.configuration.protocol_version >= 9;
+        state.proposals.retain(|id, _| is_from_version_9 || members.find_by_id(id).is_some());
         state.requests.retain(|member_id, _| members.find_by_id(member_id).is_some());
         // A vote lapses when its key leaves, or with `is_kept` when its member does.
         let translate_votes = |votes: ServerSet, is_kept: bool| -> ServerSet {
@@ -100,7 +97,8 @@ impl ControlState {
             proposal.yes_votes = translate_votes(proposal.yes_votes, false);
             proposal.no_votes = translate_votes(proposal.no_votes, keeps_no_votes(&change));
             if proposal.progress.is_passed() && proposal.yes_votes.len() < committee.get_quorum() {
-                proposal.progress.stage = Stage::Voting;
+                proposal.progress.stage =
+                    if is_from_version_9 { Stage::Reopened } else { Stage::Voting };
             }
             proposal.count_votes(committee, now);
         }

@@ -10,7 +10,7 @@ use rampart_types::crypto::is_strong_key;
 use rampart_types::{
     AccountKey, Action, Announcement, Configuration, ControlDigests, ControlSummary, Digest, Entry,
     EntryContent, ErasurePolicy, Event, EventId, EventKind, GENESIS_PROTOCOL_VERSION, Genesis,
-    IdentityKey, MemberId, Record, RequestAction, Seal, ServerSet, Verdict, encode,
+    IdentityKey, MemberId, Position, Record, RequestAction, Seal, ServerSet, Verdict, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -41,6 +41,10 @@ pub struct ControlState {
     pub(super) seals: SealState,
     pub(super) coin_dealings: Option<Arc<super::SelectedDealings>>,
     pub(super) handover: super::handover::Handover,
+    /// The ID and the position of the event of each proposal, as far as this server knows them. No
+    /// execution depends on them, and no digest or snapshot has them.
+    #[borsh(skip)]
+    pub(super) proposal_origins: BTreeSet<(EventId, Position)>,
     #[borsh(skip)]
     digest: OnceLock<Digest>,
 }
@@ -63,6 +67,7 @@ impl ControlState {
             seals: SealState::default(),
             coin_dealings: None,
             handover: Default::default(),
+            proposal_origins: BTreeSet::new(),
             digest: OnceLock::new(),
         })
     }
@@ -82,7 +87,7 @@ impl ControlState {
         self.announcements.get(key)
     }
 
-    /// Returns each member's latest proposal that has not expired, and the open ones of former members.
+    /// Returns each member's latest proposal that has not expired, from protocol version 9 on also of former members.
     pub fn get_proposals(&self) -> &BTreeMap<MemberId, Proposal> {
         &self.proposals
     }
@@ -135,6 +140,7 @@ impl ControlState {
             handover,
             activated_changes,
             seals,
+            proposal_origins: _,
             digest: _,
         } = self;
         let proposals = (proposals.iter())
@@ -254,6 +260,7 @@ impl ControlState {
         let proposal =
             Proposal { id, actions: actions.into(), yes_votes: votes, no_votes: votes, progress };
         self.proposals.insert(member_id, proposal);
+        self.record_proposal_origin(id, now.position);
         self.apply_vote(key, id, true, now);
     }
 

@@ -1,11 +1,12 @@
 //! Decides whether a change of the erasure policy suspends enactments (E4).
 //!
-//! A switch can return a passed proposal to `Voting`, and the state does not record that it has
-//! passed. The rule therefore covers every proposal that can have passed. Servers of all protocol
-//! versions follow it, and from version 9 on the execution enforces it.
+//! A switch can take a passed proposal's quorum. From protocol version 9 on the proposal is then
+//! `Reopened`, and the execution enforces the suspension. Before, it returns to `Voting`, and honest
+//! servers only submit no `enact` record. They recognize it by its queue position, which passing has
+//! moved away from its event. A server that does not know that event's position assumes the worst.
 
 use super::{ControlState, Proposal, Stage};
-use rampart_types::{Action, Committee, ERASURE_POLICY_PREFIX, Position, ServerSet};
+use rampart_types::{Action, Committee, ERASURE_POLICY_PREFIX, EventId, Position, ServerSet};
 
 /// The effect of one change of members or keys, together with all later ones.
 #[derive(Clone, Copy)]
@@ -22,24 +23,39 @@ impl ControlState {
     /// Returns whether a proposal that has passed waits to change the erasure policy. Honest servers
     /// then submit no `enact` record.
     pub fn is_enactment_suspended(&self) -> bool {
-        self.has_passed_policy_change() || self.has_reopened_policy_change(self.proposals.values())
+        self.refuses_enactments() || self.has_unmarked_policy_change()
     }
 
     /// Returns whether an `enact` record has no effect.
     pub(super) fn refuses_enactments(&self) -> bool {
-        match self.enforces_suspension() {
-            true => self.is_enactment_suspended(),
-            false => self.has_passed_policy_change(),
-        }
+        self.has_passed_policy_change()
+            || self.proposals.values().any(|it| self.protects_proposal(it))
     }
 
     /// Returns whether its member cannot replace `proposal`, which would end a suspension.
     pub(super) fn protects_proposal(&self, proposal: &Proposal) -> bool {
-        self.enforces_suspension() && self.has_reopened_policy_change([proposal])
+        proposal.progress.stage == Stage::Reopened && self.is_open_policy_change(proposal)
     }
 
-    fn enforces_suspension(&self) -> bool {
-        self.get_configuration().protocol_version >= 9
+    /// Records that the event of the proposal `id` has `position`.
+    pub(super) fn record_proposal_origin(&mut self, id: EventId, position: Position) {
+        self.proposal_origins.retain(|(id, _)| self.proposals.values().any(|it| it.id == *id));
+        self.proposal_origins.insert((id, position));
+    }
+
+    /// Iterates over the changes of the policy that are `Voting`, and not known never to have passed.
+    pub(super) fn iter_uncertain_proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.iter_voting_policy_changes().filter(|it| !self.is_at_origin(it))
+    }
+
+    pub(super) fn iter_voting_policy_changes(&self) -> impl Iterator<Item = &Proposal> {
+        let proposals = self.proposals.values().filter(|it| it.progress.stage == Stage::Voting);
+        proposals.filter(|it| self.is_open_policy_change(it))
+    }
+
+    /// Returns whether this server knows that `proposal` still has the queue position of its event.
+    pub fn is_at_origin(&self, proposal: &Proposal) -> bool {
+        self.proposal_origins.contains(&(proposal.id, proposal.progress.queued_at.position))
     }
 
     fn changes_policy(&self, proposal: &Proposal) -> bool {
@@ -55,15 +71,17 @@ impl ControlState {
     }
 
     /// `f + 1` no votes end the suspension, as they cancel a passed proposal.
-    fn has_reopened_policy_change<'a>(
-        &self,
-        proposals: impl IntoIterator<Item = &'a Proposal>,
-    ) -> bool {
+    fn is_open_policy_change(&self, proposal: &Proposal) -> bool {
         let weak_quorum = self.get_configuration().get_committee().get_weak_quorum();
-        let open = Vec::from_iter(proposals.into_iter().filter(|it| {
-            it.progress.stage == Stage::Voting
-                && it.no_votes.len() < weak_quorum
-                && self.changes_policy(it)
+        proposal.no_votes.len() < weak_quorum && self.changes_policy(proposal)
+    }
+
+    /// Returns whether a change under protocol version 8 can have reopened a change of the policy.
+    fn has_unmarked_policy_change(&self) -> bool {
+        let mut changes = self.activated_changes.iter();
+        let upgrade = changes.find(|it| it.change.protocol_version >= 9);
+        let open = Vec::from_iter(self.iter_voting_policy_changes().filter(|proposal| {
+            upgrade.is_none_or(|it| proposal.progress.queued_at.position <= it.final_time.position)
         }));
         let Some(first) = open.iter().map(|it| it.progress.queued_at.position).min() else {
             return false;
@@ -74,7 +92,9 @@ impl ControlState {
                 .partition_point(|it| it.final_position >= proposal.progress.queued_at.position);
             lapses[..count].last().is_some_and(|it| {
                 let voters = proposal.yes_votes | proposal.no_votes | it.rotated_members;
+                // A sole member's proposal passes at its own event.
                 voters.len() + it.removed_count >= it.quorum
+                    && (it.quorum == 1 || !self.is_at_origin(proposal))
             })
         })
     }

@@ -17,7 +17,8 @@ use crate::ledger::{
 };
 use crate::protocol::MAX_CHUNK_BYTES;
 use rampart_types::{
-    BodyPolicy, CertifiedState, ControlSummary, Entry, Federation, FederationId, Position, encode,
+    BodyPolicy, CertifiedState, ControlSummary, Entry, EventId, Federation, FederationId, Position,
+    encode,
 };
 use std::sync::Arc;
 
@@ -62,6 +63,33 @@ fn read_snapshot_copy(stores: &HistoryStores) -> Result<Option<StateCopy>, Store
     }))
 }
 
+/// Gives `state` the positions of its proposals' events, from their record and from the log.
+fn restore_proposal_origins(
+    state: &mut Arc<ControlState>,
+    federation_id: &FederationId,
+    store: &dyn LedgerStore,
+) -> Result<(), StoreError> {
+    if state.proposals.is_empty() {
+        return Ok(());
+    }
+    let record = store.read_day_record(DayRecordKey::ProposalOrigins)?;
+    let origins: Vec<(EventId, Position)> =
+        record.and_then(|it| borsh::from_slice(&it).ok()).unwrap_or_default();
+    let state = Arc::make_mut(state);
+    state.proposal_origins.extend(origins);
+    // Release 0.4.0 and snapshots leave no record. An unreadable entry keeps the origin unknown.
+    let read_id = |position| {
+        let (bytes, _) = store.read_encoded_entries(position..=position, MAX_CHUNK_BYTES).ok()?;
+        let entries = Entry::decode_all_with_stubs(federation_id, position, bytes).ok()?;
+        Some(entries.first()?.get_event()?.get_id())
+    };
+    let origins =
+        state.iter_uncertain_proposals().map(|it| (it.id, it.progress.queued_at.position));
+    let origins = Vec::from_iter(origins.filter(|(id, position)| read_id(*position) == Some(*id)));
+    state.proposal_origins.extend(origins);
+    Ok(())
+}
+
 impl ControlTracker {
     pub fn open(federation: &Federation, store: &dyn LedgerStore) -> Result<Self, StoreError> {
         let state = ControlState::new(&federation.genesis);
@@ -96,6 +124,9 @@ impl ControlTracker {
         let (last_copy_position, is_restored) = (current.position, certified_state.is_some());
         if let Some(state) = certified_state {
             (current.position, current.state) = (log_size, state);
+        }
+        if is_restored {
+            restore_proposal_origins(&mut current.state, &federation.id, store)?;
         }
         let replay_window = federation.get_parameters().replay_window;
         Ok(Self {
@@ -151,7 +182,10 @@ impl ControlTracker {
             return Ok(());
         }
         match (self.check_digest(&head), self.older_copies.pop()) {
-            (Ok(()), _) => (self.is_restored, self.older_copies) = (true, Vec::new()),
+            (Ok(()), _) => {
+                restore_proposal_origins(&mut self.current.state, &self.federation_id, store)?;
+                (self.is_restored, self.older_copies) = (true, Vec::new())
+            }
             (Err(_), Some(copy)) => (self.last_copy_position, self.current) = (copy.position, copy),
             (Err(HaltReason::CheckpointMismatch(_)), None) if !self.has_verified_start => {
                 self.snapshot_retry_at = Some(effects.now)
@@ -207,6 +241,9 @@ impl ControlTracker {
         if *position >= self.last_copy_position + self.copy_interval {
             (self.last_copy_position, *slot) = (*position, 1 - *slot);
             writer.queue_record(DayRecordKey::ControlState(*slot), encode(&(*position, &state)));
+            if state.iter_voting_policy_changes().next().is_some() {
+                writer.queue_record(DayRecordKey::ProposalOrigins, encode(&state.proposal_origins));
+            }
         }
         if self.reported_summary.replace(state.get_summary()) != self.reported_summary {
             effects.outputs.push(LedgerOutput::Control(state));

@@ -149,7 +149,7 @@ fn reopen_cancellation(version: u32, start_change: fn(&mut TestLog)) -> (TestLog
     start_change(&mut log);
     let id = log.propose(1, [set_parameter("erasure_policy.grace_days", 0)]);
     [0, 2].into_iter().for_each(|voter| _ = log.cast_vote(voter, id, true));
-    assert_eq!(log.get_stage(id), Some(Stage::Queued));
+    assert_eq!(log.state.get_proposals()[&log.founders[1]].progress.stage, Stage::Queued);
     log.activate_change();
     (log, id)
 }
@@ -184,7 +184,9 @@ fn a_passed_change_of_the_policy_suspends_enactments_after_it_has_lost_its_quoru
     for (version, index) in [(8, 0), (8, 1), (9, 0), (9, 1), (9, 2)] {
         let (mut log, id) = reopen_cancellation(version, changes[index]);
         assert!(log.state.list_due_orders(log.now.day).is_empty(), "{version}, change {index}");
-        assert!(index == 2 || log.get_stage(id) == Some(Stage::Voting));
+        let expected_stage = if version == 8 { Stage::Voting } else { Stage::Reopened };
+        assert!(index == 2 || log.get_stage(id) == Some(expected_stage));
+        assert!(log.state.is_enactment_suspended(), "without the origins of the proposals");
         // Version 8 must execute a faulty member's records as release 0.4.0 does.
         log.propose(1, [set_parameter("gc_depth", 30)]);
         let verdict = log.send_enactment(log.founders[3].0, [1]);
@@ -211,6 +213,35 @@ fn no_votes_end_the_suspension_and_a_proposal_that_cannot_have_passed_starts_non
     start_addition(&mut log);
     log.activate_change();
     assert!(!log.state.is_enactment_suspended());
+}
+
+#[test]
+fn a_proposal_that_has_never_passed_suspends_nothing_after_rotations() {
+    for version in [8, 9] {
+        let mut log = TestLog::with_policy();
+        log.select_version(version);
+        log.approve_order([1]);
+        log.end_days(7);
+        let id = log.propose(1, [set_parameter("erasure_policy.grace_days", 0)]);
+        log.cast_vote(3, id, false);
+        start_rotations(&mut log);
+        log.activate_change();
+        assert_eq!(log.state.list_due_orders(log.now.day).len(), 1, "version {version}");
+        // The decoded copy of `get_stage` lacks the origins, which version 9 does not need.
+        assert_eq!(log.get_stage(id), Some(Stage::Voting));
+        assert_eq!(log.state.is_enactment_suspended(), version == 8);
+        assert_eq!(log.send_enactment(log.founders[3].0, [1]), Verdict::Enacted);
+    }
+}
+
+#[test]
+fn a_former_members_proposal_stays_listed_after_its_activation_from_version_9_on() {
+    let (mut log, id) = reopen_cancellation(9, start_removal_of_proposer);
+    log.cast_vote(3, id, true);
+    log.activate_change();
+    assert!(matches!(log.get_stage(id), Some(Stage::Activated(_))));
+    log.end_days(PROPOSAL_LIFETIME_DAYS);
+    assert_eq!(log.get_stage(id), None);
 }
 
 #[test]
