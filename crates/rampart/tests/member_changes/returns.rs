@@ -116,3 +116,20 @@ fn servers_that_move_at_once_find_each_other_through_the_one_that_stays() {
     }
     federation.wait_for_members(&[0, 1, 2, 3], 0);
 }
+
+#[test]
+fn a_moved_founder_returns_through_the_only_member_whose_address_it_has() {
+    let mut federation = TestFederation::start_with_day_duration(4, 4, 600_000);
+    federation.kill(3);
+    for index in [1, 2] {
+        let address = federation.get_unused_address(index as u16);
+        federation.run_as(index, &format!("member set-address {address}")).expect_success();
+        federation.kill(index);
+        federation.move_server(index, address);
+        federation.start_server(index);
+        (0..3).for_each(|index| _ = federation.wait_for_status(index, "state", "current"));
+    }
+    federation.move_server(3, federation.get_unused_address(3));
+    federation.start_server(3);
+    federation.wait_for_members(&[0, 1, 2, 3], 0);
+}
