@@ -77,6 +77,12 @@ pub fn verify_receipts(arguments: VerifyArguments) -> Result<()> {
         let position = receipt.entry.position;
         let entry = (client.get_verifier().verify_receipt_signatures(&receipt))
             .with_context(|| format!("the receipt of position {position} does not verify"))?;
+        // Only an order excuses a stub, and the call above has verified it.
+        let is_withheld = client.get_verifier().get_body_policy().is_withheld(&entry);
+        ensure!(
+            receipt.order.is_some() || !is_withheld,
+            "the receipt of position {position} lacks its body"
+        );
         let served = entries.get(position.0 as usize - 1);
         ensure!(
             served.is_some_and(|served| *served == entry || *served == entry.to_stub()),
