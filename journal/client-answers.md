@@ -43,7 +43,7 @@ Later polls still end at `f + 1` replies. A client that has polled can so miss o
 |---|---|
 | Fail | `f` servers would block the read |
 | Return one server's page with a flag | `next` would pass an omitted match, and existing programs read no flag |
-| **Read all entries, and filter them in the client** | Chosen. It is slow, but consecutive entries prove themselves. A call ends as incomplete after 32 such pages |
+| **Read all entries, and filter them in the client** | Chosen. It is slow, but consecutive entries prove themselves. A limit of 32 such pages a call was [a mistake](bugs/fix-61-filtered-read-is-truncated.md) |
 
 ## Timings
 

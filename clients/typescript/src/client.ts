@@ -209,7 +209,7 @@ export class Client {
 
   /**
    * Returns the first `limit` verified entries that match `query`, or all up to its end. While fewer than `f + 1` servers answer the filter, it reads all entries.
-   * After 32 such pages it returns what it has, with `isComplete` false. Throws a `RollbackError` if the log of `query.cursor` was rolled back.
+   * Throws a `RollbackError` if the log of `query.cursor` was rolled back.
    */
   fetchEntries(query: EntryQuery): Promise<Matches> {
     return new MatchReader(this.federation, this.servers, this.positionTracker).fetchEntries(query);

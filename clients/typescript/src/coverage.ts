@@ -21,8 +21,6 @@ export interface MatchReply extends Matches {
 
 /** The part of the replies that needs no trust in any one server. `isComplete` only means that a reply has ended the query at `next`. */
 export interface CoveredPage extends Matches {
-  /** Whether only an unfiltered reply covers it. */
-  isScanned: boolean;
   /** Whether a further reply would add little. */
   isSufficient: boolean;
   /** The servers that have examined all of it. */
@@ -76,7 +74,6 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
     entries,
     next,
     isComplete,
-    isScanned: witnessedCount < count && hasFilter(query),
     isSufficient: isKnownEnd || entries.length === query.limit || count >= Math.min(maxCount, MIN_ADVANCE),
     urls: replies.filter((reply) => measureDistance(reply.next) >= count).map(({ url }) => url),
   };

@@ -18,8 +18,6 @@ import { checkPlacement, computeLeafHash, decodeEntry, verifyPageInSteps } from 
 
 /** A page takes 4 s at 512 kbit/s, and holds over 1,000 votes. */
 const PAGE_BYTES = 256 << 10;
-/** The limit on the unfiltered pages of one call, which would otherwise download a whole log. */
-const MAX_SCANNED_PAGE_COUNT = 32;
 /** The server's limit on `limit`. */
 const MAX_PAGE_ENTRY_COUNT = 10_000;
 const PAGE_OPTIONS = { headers: { Accept: "application/vnd.rampart.entries.v1" }, maxBytes: MAX_LARGE_JSON_BYTES };
@@ -111,12 +109,12 @@ export class MatchReader {
     let page = await this.fetchPage({ ...query, limit });
     // The log may grow faster than the replies of `f + 1` servers agree on its end.
     const lastPosition = this.positionTracker.getKnownPosition();
-    let [entries, scannedCount]: [Entry[], number] = [[], 0];
+    let entries: Entry[] = [];
     for (let rotationTime: number | undefined; ; ) {
       const { next, cursor } = page;
-      [entries, scannedCount] = [entries.concat(page.entries), scannedCount + Number(page.isScanned)];
+      entries = entries.concat(page.entries);
       const isComplete = page.isComplete && (isPastLastPosition(query, next) || next > lastPosition);
-      if (isComplete || entries.length >= limit || scannedCount === MAX_SCANNED_PAGE_COUNT) return { entries, next, isComplete, cursor };
+      if (isComplete || entries.length >= limit) return { entries, next, isComplete, cursor };
       // A liar's short pages arrive before any hedge, so the servers take turns.
       if (performance.now() >= (rotationTime ??= performance.now() + POLL_TIMEOUT_MS)) {
         this.servers.demoteServer(this.servers.urls[0]!);

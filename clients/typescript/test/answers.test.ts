@@ -36,6 +36,16 @@ test("one server cannot omit a match, even if no other answers the filter", TEST
   }
 });
 
+test("a filtered read without enough servers scans any number of pages", TEST_OPTIONS, async (context) => {
+  const branch = founders.addPosts("earlier", 32).addEvent(signEvent("moderation", "ban", 0)).addPosts("later", 34);
+  const serveShortPages: RequestListener = (request, response) => serveBranch(branch)(Object.assign(request, { url: request.url!.replace("limit=10000", "limit=1") }), response);
+  const client = await connectClient(context, [serveShortPages, (_, response) => sendJson(response, 503, { code: "unavailable" })]);
+  for (const order of ["asc", "desc"] as const) {
+    const { entries, isComplete } = await client.fetchEntries({ kind: "moderation", order });
+    assert.deepEqual([entries, isComplete], [[branch.entries[35]], true]);
+  }
+});
+
 test("a filtered read takes each body from the server that has it", TEST_OPTIONS, async (context) => {
   const client = await connectClient(context, [serveBranch(founders.removeBody(1)), serveBranch(founders.removeBody(3))]);
   assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, founders.entries);

@@ -19,8 +19,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// A page takes 4 s at 512 kbit/s, and holds over 1,000 votes.
 const PAGE_BYTES: usize = 4 * INITIAL_TRANSFER_BYTES;
-/// The limit on the unfiltered pages of one call, which would otherwise download a whole log.
-const MAX_SCANNED_PAGE_COUNT: usize = 32;
 
 /// Selects entries by their fields and positions. The default is the first 100 entries of the log.
 #[derive(Clone)]
@@ -149,22 +147,16 @@ impl FederationClient {
     /// Returns the first `query.limit` matches, or all up to the end of the query. It follows the
     /// cursor through any number of pages, with failover.
     ///
-    /// While fewer than `f + 1` servers answer the filter, it reads all entries. After 32 such
-    /// pages it returns what it has, with [`Matches::is_complete`] false.
+    /// While fewer than `f + 1` servers answer the filter, it reads all entries.
     pub async fn fetch_entries(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
-        let first_page = self.fetch_covered_page(query).await?;
+        let mut matches = self.fetch_covered_page(query).await?.matches;
         // The log may grow faster than the replies of `f + 1` servers agree on its end.
         let last_position = self.get_known_position();
-        let (mut matches, mut scanned_count) =
-            (first_page.matches, usize::from(first_page.is_scanned));
         let mut rotation_time = None;
         loop {
             matches.is_complete &=
                 query.is_past_last_position(matches.next) || matches.next > last_position;
-            if matches.is_complete
-                || matches.entries.len() >= query.limit
-                || scanned_count == MAX_SCANNED_PAGE_COUNT
-            {
+            if matches.is_complete || matches.entries.len() >= query.limit {
                 return Ok(matches);
             }
             // A liar's short pages arrive before any hedge, so the servers take turns.
@@ -176,7 +168,6 @@ impl FederationClient {
             let cursor = matches.cursor;
             let query = EntryQuery { from, limit, cursor, is_waiting: false, ..query.clone() };
             let page = self.fetch_covered_page(&query).await?;
-            scanned_count += usize::from(page.is_scanned);
             matches.entries.extend(page.matches.entries);
             matches = Matches { entries: matches.entries, ..page.matches };
         }

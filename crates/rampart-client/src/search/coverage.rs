@@ -34,8 +34,6 @@ impl MatchReply {
 pub(super) struct CoveredPage {
     /// Its `is_complete` only means that a reply has ended the query at `next`.
     pub matches: Matches,
-    /// Whether only an unfiltered reply covers it.
-    pub is_scanned: bool,
     /// Whether a further reply would add little.
     pub is_sufficient: bool,
     /// The servers that have examined all of it.
@@ -98,7 +96,6 @@ pub(super) fn combine_replies(
     let cursor = query.cursor.into_iter().chain(cursor).max_by_key(FeedCursor::get_position);
     let covering_replies = replies.iter().filter(|it| it.count_positions() >= count);
     Some(CoveredPage {
-        is_scanned: witnessed_count < Some(count) && !query.filter.is_empty(),
         is_sufficient: is_known_end
             || entries.len() == query.limit
             || count >= max_count.min(MIN_ADVANCE),

@@ -162,18 +162,20 @@ impl Branch {
         let is_ascending = read_parameter(request, "order") == Some("asc");
         let is_examined =
             |it: &Entry| if is_ascending { it.position.0 >= from } else { it.position.0 <= from };
-        let entries: Vec<_> =
+        let mut entries: Vec<_> =
             self.log.entries.iter().filter(|it| is_examined(it) && filter.matches(it)).collect();
-        assert!(entries.len() as u64 <= limit, "the mock has no paging");
+        let excess_count = entries.len().saturating_sub(limit as usize);
+        let next = if is_ascending {
+            let next = entries.drain(entries.len() - excess_count..).next();
+            next.map_or(Position(from).max(self.get_log_size() + 1), |it| it.position)
+        } else {
+            entries.drain(..excess_count).next_back().map_or(Position(0), |it| it.position)
+        };
         let mut encoded_entries = Vec::new();
         entries.iter().for_each(|entry| entry.encode_into(&mut encoded_entries));
         let positions: Vec<_> = entries.iter().map(|it| it.position).collect();
         MatchPage {
-            next: if is_ascending {
-                Position(from).max(self.get_log_size() + 1)
-            } else {
-                Position(0)
-            },
+            next,
             certificate: Some(self.log.certify()),
             proof: if positions.is_empty() {
                 Vec::new()

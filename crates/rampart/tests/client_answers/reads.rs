@@ -60,6 +60,25 @@ async fn one_server_cannot_omit_a_match_even_if_no_other_answers_the_filter() {
 }
 
 #[tokio::test]
+async fn a_filtered_read_without_enough_servers_scans_any_number_of_pages() {
+    let mut branch = Branch::new(Parameters::default()).add_posts("earlier", 40);
+    branch.log.append_event(EventKind::Moderation, b"ban", Verdict::Accepted);
+    let branch = branch.add_posts("later", 40);
+    let paging = LogServer::start_with(&branch, |branch, request| {
+        branch.build_reply(&request.replace("limit=10000", "limit=1"), None)
+    });
+    let failing = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::Unavailable, 1));
+    for order in [Order::Ascending, Order::Descending] {
+        let query = build_query(EntryKind::Moderation, order);
+        let matches = branch.connect(&[&paging, &failing]).fetch_entries(&query).await.unwrap();
+        assert_eq!(
+            (&matches.entries[..], matches.is_complete),
+            (&branch.log.entries[43..44], true)
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_filtered_read_takes_each_body_from_the_server_that_has_it() {
     let branch = Branch::new(Parameters::default());
     let servers = [0, 2].map(|index| {
