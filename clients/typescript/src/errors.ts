@@ -37,6 +37,9 @@ export class VerificationError extends Error {
   }
 }
 
+/** A reply whose certificate is valid, but precedes a known change of members or keys. */
+export class RetiredSignersError extends Error {}
+
 /** A server's error reply, or a reply outside the API's format, as from a proxy. */
 export class ApiError extends Error {
   override readonly name = "ApiError";

@@ -4,7 +4,7 @@ import { isRejected, listUnexplainedStubs, listWithheldStubs } from "./bodies.js
 import { hashBytes } from "./bytes.js";
 import { ChainFollower } from "./chain.js";
 import { type DeliveredLog, formatCursor, getEpoch, requireEpoch } from "./continuity.js";
-import { ApiError, hasReason, type RollbackError, VerificationError } from "./errors.js";
+import { ApiError, hasReason, RetiredSignersError, type RollbackError, VerificationError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Checkpoint, type Entry, type Receipt } from "./formats.js";
 import { parseReply } from "./http.js";
@@ -97,7 +97,7 @@ export class PositionTracker {
     federation.checkConflict();
     // Retired keys can also sign another handover, so it counts only until the log grows.
     const isCurrent = federation.isCurrentCheckpoint(checkpoint) && (federation.hasPresentSigners(checkpoint) || checkpoint.log_root === this.checkpoint.log_root);
-    if (!isCurrent) throw new Error("the server's certificate is signed by retired members or keys");
+    if (!isCurrent) throw new RetiredSignersError("the server's certificate is signed by retired members or keys");
     requireEpoch(checkpoint, this.getKnownEpoch());
   }
 

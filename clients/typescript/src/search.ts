@@ -4,12 +4,12 @@ import { createWithheldError, listUnexplainedStubs } from "./bodies.js";
 import { ByteReader, defineHex, defineList, defineOption, defineStruct, U32, U64 } from "./codec.js";
 import { DeliveredLog, formatCursor, getEpoch, isEpochStart } from "./continuity.js";
 import { combineReplies, type CoveredPage, hasFilter, isMatch, isPastLastPosition, type MatchReply } from "./coverage.js";
-import { ApiError, describeValue, requireCondition, RollbackError } from "./errors.js";
+import { ApiError, describeValue, requireCondition, RetiredSignersError, RollbackError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Entry, PAGE_HEADER, PROOF, type Verdict } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES } from "./http.js";
 import { type ComputeRoot, verifyLeaves } from "./merkle.js";
-import { computeRetryDelay, HEDGE_DELAY_MS, POLL_TIMEOUT_MS } from "./policy.js";
+import { computeRetryDelay, HEDGE_DELAY_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
@@ -144,7 +144,7 @@ export class MatchReader {
   }
 
   /** Asks `f + 1` servers, and replaces those that fail or are slow. Once none is left, it asks the same servers for all entries. */
-  private async collectReplies(query: EntryQuery, log: DeliveredLog | undefined, signal: AbortSignal): Promise<{ page: CoveredPage; replies: MatchReply[] }> {
+  private async collectReplies(query: EntryQuery, log: DeliveredLog | undefined, signal: AbortSignal, retryDeadline?: number): Promise<{ page: CoveredPage; replies: MatchReply[] }> {
     const { federation, positionTracker, servers } = this;
     const [requestTime, knownPosition] = [positionTracker.startConfirmation(), positionTracker.getKnownPosition()];
     const countWitnesses = () => Math.min(federation.maxFaultyCount + 1, servers.urls.length);
@@ -152,6 +152,7 @@ export class MatchReader {
     const openRequests = new Map<MatchRequest, Promise<{ request: MatchRequest; result: MatchReply | Error }>>();
     let [replies, startCount, hedgeTimer] = [[] as MatchReply[], hasFilter(query) ? countWitnesses() : 1, sleepFor(HEDGE_DELAY_MS, signal)];
     let [page, lastError]: [CoveredPage?, Error?] = [];
+    let hasValidReply = false;
     while (!page?.isSufficient) {
       for (startCount ||= Number(openRequests.size === 0); startCount > 0; startCount--) {
         // Without any reply, the query itself may be invalid.
@@ -173,6 +174,7 @@ export class MatchReader {
       if (result instanceof RollbackError) throw result;
       federation.checkConflict();
       if (!request.isScan && hasFilter(query) && servers.urls.length > 1) scanUrls.splice(result instanceof Error ? scanUrls.length : 0, 0, request.url);
+      hasValidReply ||= result instanceof RetiredSignersError || !(result instanceof Error);
       if (result instanceof Error) [startCount, lastError] = [1, result];
       else replies.push(result);
       replies = replies.filter(({ certificate }) => positionTracker.isAcceptable(certificate));
@@ -180,6 +182,11 @@ export class MatchReader {
     }
     if (page) return { page, replies };
     const [stub] = replies.flatMap(({ entries }) => listUnexplainedStubs(federation, entries));
+    // The client can learn of a transition before the servers have a page after it.
+    if (hasValidReply && !stub && performance.now() < (retryDeadline ??= performance.now() + POLL_TIMEOUT_MS)) {
+      await sleepFor(RETRY_DELAY_MS, signal);
+      return this.collectReplies(query, log, signal, retryDeadline);
+    }
     throw stub ? createWithheldError(stub) : (lastError ?? new Error("the pages end before a certified position"));
   }
 

@@ -46,6 +46,14 @@ test("a filtered read without enough servers scans any number of pages", TEST_OP
   }
 });
 
+test("a filtered read waits for servers whose pages precede a known change of keys", TEST_OPTIONS, async (context) => {
+  const rotated = founders.activateChange([0]).addPosts("later", 1);
+  let pageCount = 0;
+  const serveOldPages: RequestListener = (request, response) => serveBranch(request.url!.startsWith("/v1/entries") && pageCount++ < 4 ? founders : rotated)(request, response);
+  const client = await connectClient(context, [serveOldPages, serveOldPages]);
+  assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, rotated.entries);
+});
+
 test("a filtered read takes each body from the server that has it", TEST_OPTIONS, async (context) => {
   const client = await connectClient(context, [serveBranch(founders.removeBody(1)), serveBranch(founders.removeBody(3))]);
   assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, founders.entries);

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// A page takes 4 s at 512 kbit/s, and holds over 1,000 votes.
 const PAGE_BYTES: usize = 4 * INITIAL_TRANSFER_BYTES;
+/// The pause before the next request for a page that the servers have yet to reach.
+const LAG_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Selects entries by their fields and positions. The default is the first 100 entries of the log.
 #[derive(Clone)]
@@ -143,6 +145,13 @@ struct MatchRequest {
     is_scan: bool,
 }
 
+/// Why the replies to a query cover no page.
+struct MissingPage {
+    error: ClientError,
+    /// Whether some reply was valid, but of an earlier log than the known one.
+    may_be_lag: bool,
+}
+
 impl FederationClient {
     /// Returns the first `query.limit` matches, or all up to the end of the query. It follows the
     /// cursor through any number of pages, with failover.
@@ -188,7 +197,19 @@ impl FederationClient {
             // All servers must examine the same positions.
             query.from = Some(self.fetch_current_position().await?).filter(|it| it.0 > 0);
         }
-        let result = self.collect_replies(&query).await;
+        let mut retry_deadline = None;
+        let result = loop {
+            match self.collect_replies(&query).await {
+                // The client can learn of a transition before the servers have a page after it.
+                Err(MissingPage { may_be_lag: true, .. })
+                    if Instant::now()
+                        < *retry_deadline.get_or_insert(Instant::now() + POLL_TIMEOUT) =>
+                {
+                    sleep(LAG_RETRY_DELAY).await
+                }
+                result => break result.map_err(|it| it.error),
+            }
+        };
         let page = self.check_chain_at(query.cursor).and(result)?;
         if let Some(index) = self.list_server_indexes().find(|it| page.server_indexes.contains(it))
         {
@@ -199,7 +220,7 @@ impl FederationClient {
 
     /// Asks `f + 1` servers, and replaces those that fail or are slow. Once none is left, it asks
     /// the same servers for all entries.
-    async fn collect_replies(&self, query: &EntryQuery) -> Result<CoveredPage, ClientError> {
+    async fn collect_replies(&self, query: &EntryQuery) -> Result<CoveredPage, MissingPage> {
         let (request_time, known_position) = (self.start_confirmation(), self.get_known_position());
         let build_request = |server_index| MatchRequest { server_index, is_scan: false };
         let mut queued_requests: VecDeque<_> =
@@ -207,7 +228,7 @@ impl FederationClient {
         let (mut requests, mut replies) = (FuturesUnordered::new(), Vec::<MatchReply>::new());
         let mut start_count = if query.filter.is_empty() { 1 } else { self.count_witnesses() };
         let (mut hedge_time, mut last_error) = (Instant::now() + HEDGE_DELAY, None);
-        let mut page: Option<CoveredPage> = None;
+        let (mut page, mut has_valid_reply) = (None::<CoveredPage>, false);
         loop {
             // Without any reply, the query itself may be invalid.
             let can_start = |it: &MatchRequest| !it.is_scan || !replies.is_empty();
@@ -233,9 +254,13 @@ impl FederationClient {
                 let index = if result.is_ok() { first_scan_index } else { queued_requests.len() };
                 queued_requests.insert(index, scan);
             }
+            let cause = result.as_ref().map_err(ClientError::get_cause);
+            has_valid_reply |= matches!(cause, Ok(_) | Err(Some(ErrorCause::RetiredSigners)));
             match result {
                 Ok(reply) => replies.push(reply),
-                Err(error) if error.is_final() => return Err(error),
+                Err(error) if error.is_final() => {
+                    return Err(MissingPage { error, may_be_lag: false });
+                }
                 Err(error) => (start_count, last_error) = (1, Some(error)),
             }
             replies.retain(|reply| {
@@ -246,14 +271,15 @@ impl FederationClient {
                 break;
             }
         }
-        page.ok_or_else(|| self.explain_missing_page(&replies, last_error))
+        page.ok_or_else(|| self.explain_missing_page(&replies, last_error, has_valid_reply))
     }
 
     fn explain_missing_page(
         &self,
         replies: &[MatchReply],
         error: Option<ClientError>,
-    ) -> ClientError {
+        has_valid_reply: bool,
+    ) -> MissingPage {
         let build_error = |index: usize, cause| ClientError::Server {
             url: self.servers[index].get_url().to_owned(),
             cause,
@@ -263,10 +289,12 @@ impl FederationClient {
             let stub = reply.matches.entries.iter().find(|it| self.is_unexplained(&policy, it))?;
             Some(build_error(reply.server_index, ReceiptError::Withheld(stub.position).into()))
         });
-        withheld_error.or(error).unwrap_or_else(|| {
+        let may_be_lag = has_valid_reply && withheld_error.is_none();
+        let error = withheld_error.or(error).unwrap_or_else(|| {
             let reason = "the page ends before a certified position";
             build_error(self.get_preferred_index(), ErrorCause::from_invalid_reply(reason))
-        })
+        });
+        MissingPage { error, may_be_lag }
     }
 
     /// An overloaded server is asked once more, after its `Retry-After`.

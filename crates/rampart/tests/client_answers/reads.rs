@@ -5,6 +5,7 @@ use rampart_client::{ClientError, EntryQuery, SubmitOutcome};
 use rampart_types::api::*;
 use rampart_types::*;
 use serde_json::json;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 fn build_query(kind: EntryKind, order: Order) -> EntryQuery {
     let filter = EntryFilter { kind: Some(kind), ..EntryFilter::default() };
@@ -76,6 +77,22 @@ async fn a_filtered_read_without_enough_servers_scans_any_number_of_pages() {
             (&branch.log.entries[43..44], true)
         );
     }
+}
+
+#[tokio::test]
+async fn a_filtered_read_waits_for_servers_whose_pages_precede_a_known_change_of_keys() {
+    let founders = Branch::new(Parameters::default());
+    let rotated = founders.clone().replace_keys(&[0]).add_posts("later", 1);
+    let servers = [(); 2].map(|()| {
+        let (founders, page_count) = (founders.clone(), AtomicUsize::new(0));
+        LogServer::start_with(&rotated, move |rotated, request| {
+            let is_old = request.contains("/v1/entries") && page_count.fetch_add(1, Relaxed) < 2;
+            if is_old { &founders } else { rotated }.build_reply(request, None)
+        })
+    });
+    let query = build_query(EntryKind::Post, Order::Ascending);
+    let matches = rotated.connect(&servers.each_ref()).fetch_entries(&query).await.unwrap();
+    assert_eq!(matches.entries.last(), rotated.log.entries.last());
 }
 
 #[tokio::test]
