@@ -217,7 +217,17 @@ impl ChainFetcher {
 
     fn request_transition(&mut self, peer: ServerIndex, effects: &mut Effects) {
         self.requested_at.insert(peer, effects.now);
-        effects.send(peer, LedgerMessage::Request(DataRequest::Transition(self.get_number() + 1)));
+        effects.send(peer, LedgerMessage::Request(self.build_request()));
+    }
+
+    /// Asks all peers for the next transition. No certificate reveals one that changes only parameters.
+    pub fn request_next_transition(&self, sources: &Sources, effects: &mut Effects) {
+        effects.multicast(sources.get_reachable(), LedgerMessage::Request(self.build_request()));
+    }
+
+    /// Returns the request for the transition after the chain.
+    pub fn build_request(&self) -> DataRequest {
+        DataRequest::Transition(self.get_number() + 1)
     }
 
     /// Takes the target of the download. One beyond the last handover shows that its members have a log.

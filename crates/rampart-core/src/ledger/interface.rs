@@ -82,6 +82,8 @@ pub enum LedgerInput {
     Transition(Box<Transition>),
     /// Asks for the sealed stripe with this position (H4). The caller limits the rate.
     ReadStripe(Position),
+    /// Asks the peers for the transition after the chain. The caller limits the rate.
+    CheckChain,
     /// The result of [`LedgerJob::run`]. Jobs may complete in any order, and none may be dropped.
     JobCompleted(LedgerJobResult),
 }
@@ -165,6 +167,10 @@ pub struct LedgerStatus {
     pub verified_day: Day,
     /// The log size that catch-up is heading for, while it runs.
     pub catch_up_target: Option<Position>,
+    /// When catch-up last started, ended, or got requested entries or a chunk of a snapshot.
+    pub download_progress_at: Option<crate::Timestamp>,
+    /// When a peer last answered that it has no transition after the chain.
+    pub chain_confirmed_at: Option<crate::Timestamp>,
     /// Whether commits wait for the replay set to be read from the log.
     pub is_rebuilding_replay_set: bool,
     /// Whether this member still derives or recovers its share of the active coin (M6).

@@ -59,6 +59,8 @@ pub struct Ledger {
     history: History,
     effects: Effects,
     is_halted: bool,
+    download_progress_at: Option<Timestamp>,
+    chain_confirmed_at: Option<Timestamp>,
     next_status_at: Timestamp,
     /// The fields of the last status whose change is reported at once.
     reported_state: (Day, Day, bool, bool, Option<Checkpoint>, ShardState),
@@ -133,6 +135,8 @@ impl Ledger {
             catch_up: CatchUp::new(context.clone(), config),
             effects,
             is_halted: false,
+            download_progress_at: None,
+            chain_confirmed_at: None,
             next_status_at: now,
             reported_state: Default::default(),
             context,
@@ -191,6 +195,7 @@ impl Ledger {
                 self.publish_chain();
             }
             LedgerInput::ReadStripe(position) => self.history.start_read(position, effects.now),
+            LedgerInput::CheckChain => self.chain.request_next_transition(&self.sources, effects),
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
                 WorkResult::Recomputation(prover) => {
@@ -278,6 +283,19 @@ impl Ledger {
             && !matches!(request, DataRequest::Transition(_))
         {
             return Ok(());
+        }
+        match &message {
+            LedgerMessage::Entries { .. } | LedgerMessage::SnapshotChunk { .. } => {
+                self.download_progress_at = Some(effects.now);
+            }
+            LedgerMessage::Unavailable(request) if *request == self.chain.build_request() => {
+                // Reads wait for this status. A peer's repetitions cause no further ones.
+                let previous_time = self.chain_confirmed_at.replace(effects.now);
+                if previous_time.is_none_or(|time| time + STATUS_INTERVAL <= effects.now) {
+                    self.next_status_at = effects.now;
+                }
+            }
+            _ => {}
         }
         let is_forked = self.fork_detector.is_fork_proven();
         match message {
@@ -498,6 +516,13 @@ impl Ledger {
     }
 
     fn report_status(&mut self) {
+        // No entries are requested while a snapshot may replace them.
+        let catch_up_target =
+            self.catch_up.get_target_size().or(self.catch_up.get_target().map(|it| it.log_size));
+        let (_, _, had_target, ..) = self.reported_state;
+        if had_target != catch_up_target.is_some() {
+            self.download_progress_at = Some(self.effects.now);
+        }
         let status = LedgerStatus {
             day_progress: DayProgress {
                 day: self.current_day.get_day(),
@@ -507,7 +532,9 @@ impl Ledger {
                 share_count: self.day_shares.get_share_count(),
             },
             verified_day: self.progress_recorder.get_stored_verified_day(),
-            catch_up_target: self.catch_up.get_target_size(),
+            catch_up_target,
+            download_progress_at: self.download_progress_at,
+            chain_confirmed_at: self.chain_confirmed_at,
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
             is_share_missing: self
                 .log

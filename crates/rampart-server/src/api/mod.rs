@@ -87,6 +87,8 @@ struct Api {
     /// The thread limit of the server's workers, which check signatures.
     worker_count: usize,
     started_at: tokio::time::Instant,
+    /// The earliest time at which a read may make the ledger check its chain.
+    next_chain_check_at: Mutex<rampart_core::Timestamp>,
 }
 
 /// A proof needs at most two pruned stripes, and pruning may overtake a read meanwhile.
@@ -124,6 +126,7 @@ pub async fn serve(
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
 
         started_at: tokio::time::Instant::now(),
+        next_chain_check_at: Mutex::default(),
         worker_count,
         limits,
         handle,

@@ -277,6 +277,8 @@ fn a_download_that_outlasts_its_snapshot_keeps_its_chunks() {
     federation.network.run_for(Duration::from_secs(2));
     let progress = federation.network.get_process(JOINER).status.joining.snapshot.unwrap();
     assert_eq!((progress.stored_chunk_count, federation.get_stored_index(JOINER) < 10), (8, true));
+    let target = federation.network.get_process(JOINER).status.catch_up_target;
+    assert!(target >= Some(progress.position), "catch_up_target is {target:?}");
     federation.seal_segments(40);
     is_limited.set(false);
     federation.wait_for_joiner();

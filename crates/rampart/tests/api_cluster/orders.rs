@@ -1,14 +1,15 @@
 //! Orders that erase a body on all servers (E3 to E5).
 
+use crate::client_faults::start_slow_proxy;
 use crate::mock_server::{build_reply, start_frozen_server, start_mock_server};
 use crate::support::command::{CommandResult, run_rampart};
 use crate::support::mirror::TestMirror;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 use rampart_client::{EntryQuery, ServerClient, StreamMessage};
 use rampart_core::protocol::{DataRequest, LedgerMessage};
-use rampart_types::api::{EntryFilter, JsonEntry, ReceiptError};
+use rampart_types::api::{EntryFilter, ErrorCode, JsonEntry, ReceiptError};
 use rampart_types::crypto::AccountSigner;
-use rampart_types::{BodyStatus, Entry, Event, EventKind, Nonce, Position, encode};
+use rampart_types::{BodyStatus, Entry, Event, EventKind, Nonce, Parameters, Position, encode};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,15 +20,20 @@ const BODY: &[u8] = b"a body that the federation must erase from every disk";
 const POLICY_ACCOUNTS: [u64; 3] = [101, 102, 103];
 
 fn start_cluster(grace_days: u64, day_duration_ms: u64) -> TestCluster {
-    let cluster = TestCluster::start_with(4, |spec| {
-        spec.test_account_count = 1;
-        let parameters = &mut spec.parameters;
+    start_cluster_with(|parameters| {
         (parameters.segment_bytes, parameters.stripe_entry_count) = (16 << 10, 32);
         let keys = POLICY_ACCOUNTS.map(|it| AccountSigner::for_test_account(it).get_account_key());
         parameters.erasure_keys = keys.into();
         parameters.erasure_grace_days = Some(grace_days);
         parameters.erasure_daily_target_limit = Some(3);
         parameters.day_min_duration_ms = day_duration_ms;
+    })
+}
+
+fn start_cluster_with(set_parameters: impl FnOnce(&mut Parameters)) -> TestCluster {
+    let cluster = TestCluster::start_with(4, |spec| {
+        spec.test_account_count = 1;
+        set_parameters(&mut spec.parameters);
     });
     for account in POLICY_ACCOUNTS.into_iter().chain([0]) {
         cluster
@@ -399,6 +405,72 @@ async fn a_returning_server_serves_no_body_before_it_has_the_orders_of_its_absen
     };
     let (page, ()) = tokio::join!(server.get_entries(entry.position, 1), resume_peers);
     assert_eq!(page.unwrap().body.entries, [JsonEntry::from(&entry.to_stub())]);
+}
+
+/// Returns a post, and a stopped mirror that has it and lacks about a minute of its link's bytes.
+async fn create_lagging_mirror(cluster: &TestCluster) -> (Entry, TestMirror) {
+    let upstream = start_slow_proxy(&cluster.get_url(0), &Default::default(), 20_000);
+    let mut mirror = TestMirror::start(cluster, &[upstream]);
+    let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
+    mirror.wait_for_status("has the post", |status| status["committed_position"] == 1);
+    mirror.process = None;
+    cluster.save_events(&cluster.sign_votes(0..6000)).await;
+    (entry, mirror)
+}
+
+async fn read_first_entry(mirror: &TestMirror) -> Result<JsonEntry, Option<ErrorCode>> {
+    let page = ServerClient::new(&mirror.url).unwrap().get_entries(Position(1), 1).await;
+    page.map(|mut page| page.body.entries.remove(0)).map_err(|error| error.get_code())
+}
+
+async fn wait_for_first_entry(mirror: &TestMirror) -> JsonEntry {
+    let repeat_read = async {
+        loop {
+            match read_first_entry(mirror).await {
+                Ok(entry) => return entry,
+                Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+            }
+        }
+    };
+    timeout(TIMEOUT, repeat_read).await.expect("the mirror serves position 1")
+}
+
+#[tokio::test]
+async fn a_downloading_mirror_serves_its_log_unless_a_policy_was_set_in_its_absence() {
+    let cluster = start_cluster_with(|_| {});
+    let (entry, mut mirror) = create_lagging_mirror(&cluster).await;
+    mirror.restart();
+    mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
+    assert_eq!(wait_for_first_entry(&mirror).await, JsonEntry::from(&entry));
+    assert!(mirror.wait_for_status("answers", Value::is_object)["catch_up_target"].is_u64());
+    mirror.process = None;
+
+    let keys = POLICY_ACCOUNTS.map(|it| AccountSigner::for_test_account(it).get_account_key());
+    let setting = format!("erasure_policy.keys={}", json!(keys));
+    let proposal = cluster
+        .run(&format!("proposal create --json --home server-0 --set {setting}"))
+        .expect_json(0);
+    let id = proposal["id"].as_str().unwrap();
+    for server in 1..3 {
+        cluster.run(&format!("proposal vote --home server-{server} {id} yes")).expect_success();
+    }
+    wait_until("the policy is active", || !cluster.list_erasures(0)["policy"].is_null());
+    cluster.order_erasure(entry.position);
+    mirror.restart();
+    mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
+    assert_eq!(read_first_entry(&mirror).await, Err(Some(ErrorCode::Unavailable)));
+}
+
+#[tokio::test]
+async fn a_mirror_whose_download_has_lost_its_upstream_serves_its_stored_log() {
+    let mut cluster = start_cluster_with(|parameters| {
+        parameters.erasure_keys = vec![AccountSigner::for_test_account(101).get_account_key()];
+    });
+    let (entry, mut mirror) = create_lagging_mirror(&cluster).await;
+    mirror.restart();
+    mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
+    cluster.kill(0);
+    assert_eq!(wait_for_first_entry(&mirror).await, JsonEntry::from(&entry));
 }
 
 #[tokio::test]
