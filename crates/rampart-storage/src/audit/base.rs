@@ -57,8 +57,8 @@ impl Audit<'_> {
 impl<I: Iterator> Replay<I> {
     /// Notes whether the last entry has sealed the snapshot at which the replay has started.
     pub(super) fn observe_seal(&mut self) {
-        let seal = self.executor.get_control_state().get_seals().get_latest_seal();
+        let seals = self.executor.get_control_state().get_seals().get_new_seals();
         self.unsealed_digest
-            .take_if(|digest| seal.is_some_and(|seal| seal.manifest_digest == *digest));
+            .take_if(|digest| seals.iter().any(|seal| seal.manifest_digest == *digest));
     }
 }

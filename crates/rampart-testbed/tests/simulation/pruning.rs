@@ -2,7 +2,8 @@
 
 use crate::sealing::{create_sealing_scenario, wait_for_seals};
 use crate::support::*;
-use rampart_storage::Disk;
+use rampart_core::ledger::AccountRules;
+use rampart_storage::{AccountFile, Disk, audit::Audit, open_log_read_only};
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{CrashKind, MemberChanges, Scenario, Simulation, run_scenario};
 use rampart_types::api::{DiskLimit, PruningWait};
@@ -373,4 +374,33 @@ fn a_lost_stripe_does_not_block_a_handover() -> TestResult {
     (1..4).for_each(|it| simulation.get_disk(ServerIndex(it)).remove_file("shard-0-0").unwrap());
     simulation.change_members(build_set(1..5));
     wait_for_configuration(&mut simulation, 1, true)
+}
+
+/// Audits server 0 five times a second. An order delays the seal of its segment, so that the next
+/// ones can reach their quorums first.
+fn audit_beside_orders(seed: u64) -> TestResult {
+    let mut scenario = create_pruning_scenario(4).with_erasure_policy(0, 1000);
+    (scenario.seed, scenario.orders_per_second) = (seed, 5.0);
+    (scenario.load.events_per_second, scenario.parameters.replay_window) = (200.0, 600);
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_seals(&mut simulation, 10)?;
+    simulation.change_protocol_version(9);
+    let (accounts, server) = (&AccountFile::default(), ServerIndex(0));
+    for _ in 0..60 {
+        simulation.run_for(std::time::Duration::from_millis(200))?;
+        let (context, disk) = (simulation.get_context(server), simulation.get_disk(server).copy());
+        let (federation, verifier) = (&*context.federation, &*context.verifier);
+        let log =
+            &open_log_read_only(std::sync::Arc::new(disk), federation, accounts.clone()).unwrap();
+        let audit = Audit { federation, verifier, accounts, log, report_progress: &|_| {} };
+        let result = audit.run(Box::new(AccountRules::new(federation.get_parameters())));
+        assert!(result.is_ok(), "seed {seed}: {result:?}");
+    }
+    assert!(simulation.get_log_reader(server).unwrap().get_first_position() > Position(1));
+    Ok(())
+}
+
+#[test]
+fn an_audit_accepts_a_snapshot_whose_seal_takes_effect_together_with_later_ones() {
+    (0..4).into_par_iter().for_each(|seed| audit_beside_orders(seed).unwrap());
 }

@@ -59,9 +59,14 @@ impl SealState {
         self.newest_seal.as_ref()
     }
 
-    /// Returns the seal that has most recently reached its quorum.
+    /// Returns the seal that has most recently taken effect. One entry can put several into effect.
     pub fn get_latest_seal(&self) -> Option<&Seal> {
         self.latest_seal.as_ref()
+    }
+
+    /// Returns the seals that the last quorum has put into effect, or none if this state was decoded since.
+    pub fn get_new_seals(&self) -> &[Seal] {
+        &self.new_seals
     }
 
     /// Returns the number of seals of all segments and generations.
