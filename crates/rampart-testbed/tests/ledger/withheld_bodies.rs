@@ -293,6 +293,28 @@ fn an_archive_decodes_a_body_that_all_peers_have_pruned_after_an_undo() {
 }
 
 #[test]
+fn a_backfill_decodes_a_body_that_the_only_and_nearest_archive_has_erased() {
+    use rampart_types::api::{DiskLimit, PruningWait};
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    federation.commit_votes(1, POSITION.0 as usize - 1);
+    let [event, _] = sign_events(&federation);
+    federation.commit(std::slice::from_ref(&event));
+    federation.seal_segments(24);
+    for server in 1..4 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+    }
+    set_erased(&mut federation, 0, &event, true);
+    federation.network.link_model = Box::new(|sender, recipient, _| {
+        Some(Duration::from_millis(if sender + recipient == 1 { 2 } else { 40 }))
+    });
+    federation.set_disk_limit(1, DiskLimit::Unlimited);
+    federation.network.run_for(Duration::from_secs(30));
+    assert_eq!(federation.get_log(1).get_first_position(), Position(1));
+    assert_eq!(is_stub(&federation, 1), Some(false));
+}
+
+#[test]
 fn an_erased_body_does_not_return_with_a_new_disk() {
     let (mut federation, [event, _]) = create_log(4);
     set_erased(&mut federation, 2, &event, true);

@@ -211,6 +211,8 @@ pub(super) struct SegmentBackfill {
     awaited_position: Option<(Position, Timestamp)>,
     /// Whether the peers have lacked a segment. They have then pruned the earlier ones too.
     is_decoding: bool,
+    /// The position whose stripe is being fetched.
+    fetched_position: Option<Position>,
 }
 
 impl SegmentBackfill {
@@ -223,6 +225,7 @@ impl SegmentBackfill {
             next_step_at: Timestamp::ZERO,
             awaited_position: None,
             is_decoding: false,
+            fetched_position: None,
         }
     }
 
@@ -233,6 +236,7 @@ impl SegmentBackfill {
     /// Stops the work on the open segment. Its files stay until they are pruned.
     pub fn close_segment(&mut self) {
         (self.segment, self.awaited_position, self.is_decoding) = (None, None, false);
+        self.fetched_position = None;
     }
 
     fn start_step(
@@ -330,6 +334,7 @@ impl SegmentBackfill {
         sources: &mut Sources,
         effects: &mut Effects,
     ) {
+        let fetched_position = self.fetched_position.take();
         let seal = stores.log.find_seal(stores.log.get_first_position() - 1);
         let Some(seal) =
             seal.filter(|it| has_room && it.first_position > stores.log.get_missing_table_size())
@@ -340,6 +345,9 @@ impl SegmentBackfill {
         // A snapshot has been installed, or the segment has a new generation.
         self.segment.take_if(|it| it.stored.seal != seal);
         if self.has_job || !effects.check_deadline(self.next_step_at) {
+            // A poll without the request would suspend the fetch, and a near peer's chunks that
+            // lack a body can cause such polls more often than the others answer.
+            self.fetched_position = fetched_position.inspect(|it| _ = fetcher.request_stripe(*it));
             return;
         }
         let downloaded_segment =
@@ -359,9 +367,10 @@ impl SegmentBackfill {
         if is_stalled || !self.is_decoding {
             sources.request_data(DataRequest::OldEntries(range));
         }
-        if (is_stalled || self.is_decoding)
-            && let Some(stripe) = fetcher.request_stripe(range.first)
-        {
+        if is_stalled || self.is_decoding {
+            let Some(stripe) = fetcher.request_stripe(range.first) else {
+                return self.fetched_position = Some(range.first);
+            };
             self.is_decoding = true;
             self.delay_next_step(stripe.bytes.len(), effects.now);
             self.start_step((stores, log), effects, move |segment, _, stores, policy| {
