@@ -21,7 +21,8 @@ The state must cover shards, with these limits:
 Either fact starts a *restoration*, which ends after a complete pass and repair. Stored entries need no shard to start one, because pruning waits for the shard.
 The first version kept the restoration only in memory, on the guess that the facts would still show after a restart. They do not: on a copy of a peer's `data/`, pruning has the sampled shard rebuilt first.
 The empty file `restoring-shards` now exists for as long as a restoration runs.
-An unreachable store starts none: a provider's outage and a restart would take servers out of their load balancers. It does lower `fault_margin`.
+An unreachable store starts none, and lowers `fault_margin`. The first version also left such a member `current`, so that a provider's outage and a restart would take no server out of its load balancer.
+That lost entries when the replaced disk was the store's ([fix-51](bugs/fix-51-replaced-disk-of-a-shard-store.md)). A store that is not confirmed now needs slack too.
 
 A new member cannot be told from a wiped one by its disk, so it waits too. It has lost nothing, and the handover protects history, so this is stricter than needed.
 
@@ -48,4 +49,4 @@ A shard was all or nothing, so one lost stripe would have cost its whole segment
 ## What remains
 
 - A stripe that may be on an absent server keeps the members that lack it `catching_up` until that server returns or an import restores it.
-- A member whose store is unreachable at a start is `current`, also if that store is an empty new volume. It reports `shard_store_failed`, and lowers every `fault_margin`.
+- A member whose store is emptied while it runs stays `current` until its next request to the store, at most a minute later.

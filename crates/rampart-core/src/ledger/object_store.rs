@@ -32,6 +32,12 @@ pub trait ObjectStore: Send + Sync {
         false
     }
 
+    /// Returns whether a location with objects has not been identified since the start, or has since
+    /// been found empty. Its disk may then have been replaced. It does not block.
+    fn has_unconfirmed_location(&self) -> bool {
+        false
+    }
+
     /// Returns the free and the total bytes of the file system that takes new objects, unless it is unbounded.
     fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
         Ok(None)

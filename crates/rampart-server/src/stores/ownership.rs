@@ -35,6 +35,12 @@ fn build_missing_marker_error() -> io::Error {
     io::Error::other(MissingMarkerError)
 }
 
+/// Returns whether the store has answered that its marker, its directory or its bucket does not exist.
+pub(super) fn is_store_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+        || error.get_ref().is_some_and(|it| it.is::<MissingMarkerError>())
+}
+
 /// Ignores the directories of file systems, such as `.snapshot`, and a marker that a crash has left unfinished.
 fn has_foreign_files(path: &Path) -> io::Result<bool> {
     let entries = std::fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;

@@ -266,7 +266,7 @@ fn describe_refusal(status: StatusCode, body: &str) -> io::Error {
     let is_full = code.contains("Quota") || code.contains("Full");
     let (kind, advice) = match (status, code) {
         (_, "NoSuchKey") => (ErrorKind::NotFound, ""),
-        (_, "NoSuchBucket") => (ErrorKind::Other, "; create the bucket"),
+        (_, "NoSuchBucket") => (ErrorKind::NotADirectory, "; create the bucket"),
         (StatusCode::RANGE_NOT_SATISFIABLE, _) => (ErrorKind::UnexpectedEof, ""),
         _ if is_full || status == StatusCode::INSUFFICIENT_STORAGE => {
             (ErrorKind::StorageFull, "; the store is full")

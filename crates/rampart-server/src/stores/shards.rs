@@ -12,7 +12,7 @@ mod tests;
 pub(crate) use mover::ShardMover;
 
 use super::StoreUrl;
-use super::ownership::OwnedStore;
+use super::ownership::{OwnedStore, is_store_missing};
 use parking_lot::{Condvar, Mutex};
 use rampart_core::ledger::{ObjectStore, ObjectWriter, sealing::ShardStore};
 use rampart_storage::checksum::read_sealed_file;
@@ -54,6 +54,8 @@ struct Shared {
     certified: Box<dyn CertifiedShards>,
     /// Whether the store of `shard_store_url` has yet to be listed.
     is_target_unlisted: AtomicBool,
+    /// Whether a store lacks [`Remote::is_confirmed`].
+    has_unconfirmed_store: AtomicBool,
     state: Mutex<State>,
     signal: Condvar,
     /// `State::revision`, or 0 during an outage. The ledger's thread reads it, and `state` is held during fsyncs.
@@ -87,6 +89,8 @@ struct Remote {
     listing: Result<(OwnedStore, BTreeSet<String>), String>,
     /// Whether the last request since the listing has failed.
     has_failed: bool,
+    /// Whether this process has found its marker, and has not missed it since.
+    is_confirmed: bool,
 }
 
 struct LocalWriter {
@@ -137,6 +141,7 @@ impl ShardLocations {
                 marker,
                 listing: Err("it is not listed yet".to_owned()),
                 has_failed: false,
+                is_confirmed: false,
             })
         };
         let remotes = rows.into_iter().map(build_remote).collect::<io::Result<Vec<_>>>()?;
@@ -149,6 +154,7 @@ impl ShardLocations {
             reserving_local,
             certified,
             is_target_unlisted: AtomicBool::new(false),
+            has_unconfirmed_store: AtomicBool::new(false),
             state: state.into(),
             signal: Condvar::new(),
             revision: AtomicU64::new(0),
@@ -217,6 +223,7 @@ impl Shared {
 
     /// Records whether a request to `store` has failed, and returns its `result`.
     fn observe_request<T>(&self, store: &OwnedStore, result: io::Result<T>) -> io::Result<T> {
+        self.update_confirmation(&store.marker, &result);
         let mut state = self.state.lock();
         if let Some(remote) = state.remotes.iter_mut().find(|it| it.marker == store.marker)
             && std::mem::replace(&mut remote.has_failed, result.is_err()) != result.is_err()
@@ -226,7 +233,22 @@ impl Shared {
         result
     }
 
+    /// Records what `result` shows about the store with `marker`. An outage shows nothing.
+    fn update_confirmation<T>(&self, marker: &str, result: &io::Result<T>) {
+        if result.as_ref().err().is_none_or(is_store_missing) {
+            let mut state = self.state.lock();
+            let remotes = state.remotes.iter_mut().filter(|it| it.marker == marker);
+            remotes.for_each(|it| it.is_confirmed = result.is_ok());
+            self.publish_confirmation(&state);
+        }
+    }
+
+    fn publish_confirmation(&self, state: &State) {
+        self.has_unconfirmed_store.store(state.remotes.iter().any(|it| !it.is_confirmed), Relaxed);
+    }
+
     fn advance_revision(&self, state: &mut State) {
+        self.publish_confirmation(state);
         state.revision += 1;
         let is_reachable = state.remotes.iter().all(|it| it.listing.is_ok() && !it.has_failed);
         self.revision.store(if is_reachable { state.revision } else { 0 }, Relaxed);
@@ -369,6 +391,10 @@ impl ObjectStore for ShardLocations {
 
     fn has_unlisted_location(&self) -> bool {
         self.0.is_target_unlisted.load(Relaxed)
+    }
+
+    fn has_unconfirmed_location(&self) -> bool {
+        self.0.has_unconfirmed_store.load(Relaxed)
     }
 
     fn run_locked(&self, operation: Box<dyn FnOnce() -> io::Result<()> + '_>) -> io::Result<()> {

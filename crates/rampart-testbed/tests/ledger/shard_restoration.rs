@@ -1,5 +1,6 @@
 //! A member that has lost shards, and what it and its peers report (H5).
 
+use crate::control::sign_record;
 use crate::federation::*;
 use crate::pruning::{prune_history, seal_history};
 use rampart_core::ledger::LedgerInput;
@@ -7,7 +8,7 @@ use rampart_core::ledger::ShardStatus;
 use rampart_core::protocol::{DataRequest, FragmentRequest, FragmentSelection, LedgerMessage};
 use rampart_storage::Disk;
 use rampart_types::api::DiskLimit;
-use rampart_types::{Position, ServerIndex, ServerSet};
+use rampart_types::{Announcement, Position, Record, ServerIndex, ServerSet};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
@@ -26,6 +27,20 @@ impl TestFederation {
     fn replace_disk_with_slow_repair(&mut self, server: usize) {
         self.network.servers[server].config.history_bytes_per_second = SLOW_BYTES_PER_SECOND;
         self.replace_disk(server);
+    }
+
+    /// That release sends no report, and the same reply for an absent and an unreadable shard.
+    fn restart_as_version_8(&mut self, server: usize) {
+        self.network.link_model = Box::new(move |sender, _, message| match message {
+            LedgerMessage::ShardReport(_) if sender == server => None,
+            LedgerMessage::Fragments(reply) if sender == server => {
+                reply.has_more &= !reply.fragments.get_indexes().is_empty();
+                LINK_DELAY
+            }
+            _ => LINK_DELAY,
+        });
+        self.network.restart(server);
+        self.network.run_for(Duration::from_millis(500));
     }
 
     /// Waits as an operator does for `current`, and returns the duration.
@@ -81,6 +96,43 @@ fn every_member_counts_one_that_lacks_shards_also_across_restarts() {
     federation.wait_until_ready(3);
     federation.network.run_for(Duration::from_millis(100));
     assert!((0..4).all(|server| federation.get_shard_status(server) == ShardStatus::default()));
+}
+
+#[test]
+fn a_report_ends_once_its_member_runs_a_release_without_reports() {
+    let (mut federation, _) = prune_history(4);
+    let announce_version = |federation: &mut TestFederation, highest_version| {
+        let member_id = federation.federation.configuration.members[3].id;
+        let record = Record::Announce(Announcement { member_id, address: None, highest_version });
+        federation.commit(&[sign_record(federation, 3, &record)]);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.get_shard_status(0).members_without_shards.len()
+    };
+    federation.replace_disk_with_slow_repair(3);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.restart_as_version_8(3);
+    assert!(federation.get_shard_status(0).members_without_shards.is_empty(), "never announced");
+    federation.network.link_model = Box::new(|_, _, _| LINK_DELAY);
+    federation.network.restart(3);
+    assert_eq!(announce_version(&mut federation, 9), 1);
+    federation.restart_as_version_8(3);
+    assert_eq!(federation.get_shard_status(0).members_without_shards.len(), 1);
+    assert_eq!(announce_version(&mut federation, 8), 0);
+}
+
+#[test]
+fn a_stripe_is_not_lost_while_a_holder_of_version_8_cannot_read_its_shard() {
+    let (mut federation, _) = prune_history(4);
+    federation.network.servers[1].disk.flip_bit("shard-0-0", 8 * 500);
+    federation.network.servers[2].disk.refuse_new_files(Some("table-0-"));
+    federation.remove_files(2, "table-0-");
+    federation.restart_as_version_8(2);
+    federation.replace_disk(3);
+    federation.network.run_for(Duration::from_secs(60));
+    assert!(federation.is_awaiting_shards(3));
+    federation.network.servers[2].disk.refuse_new_files(None);
+    federation.wait_until_ready(3);
+    assert_eq!(federation.get_storage(3).missing_shard_count, 0);
 }
 
 #[test]

@@ -28,6 +28,8 @@ fn a_wiped_member_votes_but_is_not_ready_until_it_has_its_shards() {
     wait_until("all members prune", || {
         probes.iter().all(|it| it.fetch_status().body.history.first_indexed_position > Position(1))
     });
+    // A member that joins at an earlier snapshot would encode segment 20 itself.
+    probes.iter().for_each(|probe| wait_for_seals(probe, 21));
     cluster.wipe(3);
     set_history_rate(&cluster, 3, Some(10_000));
     cluster.start_server(3);
@@ -60,6 +62,39 @@ fn a_wiped_member_votes_but_is_not_ready_until_it_has_its_shards() {
     wait_until("the margin is restored", || {
         probes[0].fetch_status().body.membership.fault_margin == Some(1)
     });
+}
+
+#[test]
+fn a_member_with_a_replaced_store_is_ready_only_while_its_peers_leave_slack() {
+    let mut cluster = start_cluster_with_policy();
+    let (url, directory) = (format_url(&cluster, "shards"), cluster.get_directory().join("shards"));
+    let enable_pruning = |config: &mut Config| config.max_disk_bytes = Some(DiskLimit::Bytes(1));
+    restart_with(&mut cluster, 0, |config| {
+        enable_pruning(config);
+        config.shard_store_url = Some(url.clone());
+    });
+    register_accounts(&cluster, 0..2600);
+    let probes = [0, 1].map(|server| Probe::new(&cluster, server));
+    let has_pruned = |it: &Probe| it.fetch_status().body.history.first_indexed_position.0 > 1;
+    wait_until("the first segment is pruned and its shard has moved", || {
+        has_pruned(&probes[0])
+            && list_objects(&format_url(&cluster, "server-0/data"), "shard-0-").is_empty()
+    });
+    cluster.kill(0);
+    std::fs::remove_dir_all(&directory).and_then(|()| std::fs::create_dir(&directory)).unwrap();
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+
+    restart_with(&mut cluster, 1, enable_pruning);
+    wait_until("only two members store all entries", || has_pruned(&probes[1]));
+    probes[0].wait_for_cause(CauseCode::AwaitingShards);
+    assert_eq!(probes[0].fetch_http_status("/readyz"), 503);
+
+    cluster.kill(0);
+    std::fs::remove_file(cluster.get_home(0).join("data/stores")).unwrap();
+    cluster.start_server(0);
+    cluster.wait_until_current(&[0]);
+    wait_until("the shard is restored", || !list_objects(&url, "shard-0-").is_empty());
 }
 
 #[test]

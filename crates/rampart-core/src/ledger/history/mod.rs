@@ -244,7 +244,9 @@ impl History {
         let has_all_entries = !is_pruned && !joining.is_far_behind();
         let own_report =
             (is_member && is_known).then_some(ShardReport { lacks_shards, has_all_entries });
-        self.shard_status = self.reports.poll(scope, own_report, self.repair.is_restoring());
+        let has_lost_shards = self.repair.is_restoring()
+            || (is_member && is_pruned && stores.shards.shards.has_unconfirmed_location());
+        self.shard_status = self.reports.poll(scope, own_report, has_lost_shards);
         self.shard_status.is_awaiting_shards |= is_surveying && !self.repair.is_restoring();
         // The link belongs to catch-up first, and a resume may void the seals of an earlier epoch.
         let may_download = !joining.is_lagging() && !self.pruner.is_disk_full();
@@ -252,6 +254,7 @@ impl History {
             self.repair.poll(scope, &mut self.fetcher, may_download);
         }
         self.pruner.poll(scope, joining.is_backfilling());
+        self.fetcher.legacy_peers = self.reports.collect_legacy_peers(scope);
         self.fetcher.poll(scope);
     }
 }

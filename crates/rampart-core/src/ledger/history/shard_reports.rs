@@ -1,6 +1,7 @@
 //! Tells the peers whether this member lacks shards, and counts the members that do (H5).
 
 use super::Scope;
+use crate::ledger::sealing::is_omission_supported;
 use crate::protocol::{LedgerMessage, ShardReport};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{
@@ -10,6 +11,8 @@ use std::time::Duration;
 
 /// A report is repeated this often, because a link may drop it.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// A release with a lower protocol version sends no report.
+const MIN_REPORTING_VERSION: u32 = 9;
 
 /// Who lacks shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,13 +69,35 @@ impl ShardReports {
         }
     }
 
+    /// Returns the reachable peers whose release may precede the reports.
+    pub fn collect_legacy_peers(&self, scope: &Scope) -> ServerSet {
+        match is_omission_supported(&scope.goal.control_state) {
+            true => ServerSet::EMPTY,
+            false => scope.sources.get_reachable() - self.reporting_peers,
+        }
+    }
+
+    /// Discards the earlier reports of members whose announced release cannot replace them.
+    fn discard_obsolete_reports(&mut self, scope: &Scope) {
+        let (members, state) = (scope.directory.get_members(), &scope.goal.control_state);
+        for peer in (self.peers_without_shards - self.reporting_peers).iter() {
+            let announcement = members.find_member(peer).and_then(|index| {
+                let member = state.get_configuration().members.get(index.as_usize())?;
+                state.get_announcement(&member.identity_key)
+            });
+            if announcement.is_none_or(|it| it.highest_version < MIN_REPORTING_VERSION) {
+                self.peers_without_shards.remove(peer);
+            }
+        }
+    }
+
     /// Sends `own_report`, unless it is unknown or this server is no member. A member that
-    /// `is_restoring` awaits its shards unless the others leave slack.
+    /// `has_lost_shards` awaits its shards unless the others leave slack.
     pub fn poll(
         &mut self,
         scope: &mut Scope,
         own_report: Option<ShardReport>,
-        is_restoring: bool,
+        has_lost_shards: bool,
     ) -> ShardStatus {
         let (members, now) = (scope.directory.get_members(), scope.effects.now);
         let own_peer = scope.goal.member_id.and_then(|id| scope.directory.find_by_id(&id));
@@ -87,8 +112,9 @@ impl ShardReports {
             scope.effects.multicast(recipients, LedgerMessage::ShardReport(report));
             self.informed_peers |= recipients;
         }
+        self.discard_obsolete_reports(scope);
         let mut lacking_peers = self.peers_without_shards;
-        if is_restoring || own_report.is_some_and(|it| it.lacks_shards) {
+        if has_lost_shards || own_report.is_some_and(|it| it.lacks_shards) {
             lacking_peers |= own_peer;
         }
         let members_without_shards: ServerSet =
@@ -102,7 +128,7 @@ impl ShardReports {
                 || has_slack(committee, members_without_shards.len(), silent_peers.len())
         };
         ShardStatus {
-            is_awaiting_shards: is_restoring && !has_slack(),
+            is_awaiting_shards: has_lost_shards && !has_slack(),
             configuration_number: scope.goal.control_state.get_configuration().number,
             members_without_shards,
         }

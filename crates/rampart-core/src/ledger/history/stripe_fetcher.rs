@@ -95,6 +95,8 @@ struct Fetch {
     redundancy: usize,
     /// The peers that have sent all their fragments.
     exhausted_peers: ServerSet,
+    /// Those of them whose last reply was empty, and may have meant that the shard is unreadable.
+    ambiguous_peers: ServerSet,
     /// The peers that have stated that they store the entries, and those that have sent all that they have.
     entry_holders: ServerSet,
     entry_senders: ServerSet,
@@ -132,6 +134,8 @@ pub(in crate::ledger) struct StripeFetcher {
     suspended_fetches: VecDeque<(Position, Fetch)>,
     own_read_count: usize,
     hints: PeerHints,
+    /// The peers that may run a release which sends the same reply for an absent and an unreadable shard.
+    pub(super) legacy_peers: ServerSet,
     /// The stripes that only a void generation has decoded, by first position, with their certified seals.
     void_stripes: BTreeMap<Position, Seal>,
 }
@@ -152,6 +156,7 @@ impl StripeFetcher {
             suspended_fetches: VecDeque::new(),
             own_read_count: 0,
             hints: PeerHints::default(),
+            legacy_peers: ServerSet::EMPTY,
             void_stripes: BTreeMap::new(),
         }
     }
@@ -252,7 +257,13 @@ impl StripeFetcher {
         fetch.requests.remove(&sender);
         self.hints.first_positions.insert(sender, first_position);
         let is_other = request.generation == FragmentRequest::OTHER_GENERATION;
-        fetch.exhausted_peers |= ServerSet::from_iter((!has_more && !is_other).then_some(sender));
+        if !has_more && !is_other {
+            fetch.exhausted_peers.insert(sender);
+            fetch.ambiguous_peers.remove(sender);
+            if fragments.get_indexes().is_empty() && self.legacy_peers.contains(sender) {
+                fetch.ambiguous_peers.insert(sender);
+            }
+        }
         let has_entries = first_position <= request.position;
         fetch.entry_holders |= ServerSet::from_iter(has_entries.then_some(sender));
         let key = (sender, request.generation);
@@ -404,7 +415,8 @@ impl StripeFetcher {
                     || self.request_other_encodings(position, fetch, scope)))
         {
             fetch.is_lost = matches!(fetch.own_read, OwnRead::Complete(_))
-                && count_silent_fragments(fetch.exhausted_peers, scope) < missing_count
+                && count_silent_fragments(fetch.exhausted_peers - fetch.ambiguous_peers, scope)
+                    < missing_count
                 && (fetch.entry_holders - fetch.entry_senders).is_empty();
             fetch.end_pass(self.request_timeout, scope.effects.now);
             fetch.next_pass_at.inspect(|time| scope.effects.schedule_poll(*time));
@@ -548,6 +560,7 @@ impl Fetch {
             requests: BTreeMap::new(),
             redundancy: 1,
             exhausted_peers: ServerSet::EMPTY,
+            ambiguous_peers: ServerSet::EMPTY,
             entry_holders: ServerSet::EMPTY,
             entry_senders: ServerSet::EMPTY,
             is_lost: false,

@@ -157,6 +157,32 @@ impl ShardStore {
         self.open_shard(stored)?.filter(has_indexes).map_or(Ok(false), |shard| shard.verify_shard())
     }
 
+    /// Returns whether the shard `name` in `other` has a stripe that its copy `copy_name` in this store lacks.
+    pub fn lacks_stripe_of(
+        &self,
+        copy_name: &str,
+        (other, name): (Arc<dyn ObjectStore>, &str),
+    ) -> io::Result<bool> {
+        let stored = parse_object_name("shard", name).map(|it| self.find_table(it, |_| true));
+        let Some(StoredTable { table, .. }) = stored.transpose()?.flatten() else {
+            return Ok(false);
+        };
+        let copy = ShardReader::open(self.shards.clone(), copy_name.to_owned(), &table.rows)?;
+        let Some(copy) = copy else { return Ok(false) };
+        if copy.verify_last_stripe()? {
+            return Ok(false);
+        }
+        let Some(other) = ShardReader::open(other, name.to_owned(), &table.rows)? else {
+            return Ok(false);
+        };
+        for row_index in 0..table.rows.len() {
+            if !copy.has_stripe(row_index)? && other.has_stripe(row_index)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Starts a shard with `indexes`, and with those of the stored one, to which this server may have attested.
     pub fn extend_shard(
         &self,
@@ -253,7 +279,7 @@ impl ShardWriter {
                 return writer.commit_object();
             };
             for row_index in lost_row_indexes {
-                if stored.read_stripes(row_index..row_index + 1)?[0].is_some() {
+                if stored.has_stripe(row_index)? {
                     let message = format!("another writer has added stripe {row_index} to {name}");
                     return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
                 }
@@ -309,6 +335,10 @@ impl ShardReader {
             self.verify_stripe(row, bytes.to_vec())
         };
         Ok(stripes.iter().map(verify_stripe).collect())
+    }
+
+    fn has_stripe(&self, row_index: usize) -> io::Result<bool> {
+        Ok(self.read_stripes(row_index..row_index + 1)?[0].is_some())
     }
 
     /// Returns whether the shard ends with the correct fragments of its last stripe. One read thus

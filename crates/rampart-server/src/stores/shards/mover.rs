@@ -89,13 +89,17 @@ impl ShardMover {
     }
 
     fn list_store(&self, url: &StoreUrl, marker: Option<&str>) -> io::Result<Remote> {
-        let store = self.owner.claim_store(url, &self.upload, marker)?;
+        let result = self.owner.claim_store(url, &self.upload, marker);
+        // The listing can take minutes, and a restart must not wait for it.
+        marker.inspect(|marker| self.shared.update_confirmation(marker, &result));
+        let store = result?;
         let names = store.objects.list_objects(SHARD_PREFIX)?.into_iter().collect();
         Ok(Remote {
             url: url.clone(),
             marker: store.marker.clone(),
             listing: Ok((store, names)),
             has_failed: false,
+            is_confirmed: true,
         })
     }
 
@@ -230,14 +234,19 @@ impl ShardMover {
                 Ok(()) => shared.observe_request(&store, Ok(()))?,
             }
         }
-        let Some((target, url)) = self.target.as_ref().zip(self.url.as_ref()) else {
-            self.restore_local_name(name)?;
-            return shared.remove_remote_copies(name, None);
-        };
         if self.has_local_file(name)? {
             shared.disk.rename_file(name, moving_name)?;
             shared.disk.sync_directory()?;
         }
+        if self.has_stored_copy_of_lost_stripe(name)? {
+            tracing::info!(name, "the store keeps its shard, because that in data/ lacks a stripe");
+            shared.request_pass();
+            return shared.local.remove_object(moving_name);
+        }
+        let Some((target, url)) = self.target.as_ref().zip(self.url.as_ref()) else {
+            self.restore_local_name(name)?;
+            return shared.remove_remote_copies(name, None);
+        };
         if self.has_better_copy(target, name).map_err(|error| add_url(url, error))? {
             tracing::info!(
                 name,
@@ -254,6 +263,21 @@ impl ShardMover {
         result.map_err(|error| add_url(url, error))?;
         shared.remove_remote_copies(name, Some(&target.marker))?;
         shared.local.remove_object(moving_name)
+    }
+
+    /// Returns whether a store has a stripe for which `NAME.moving` has zeros, as after a repair while that
+    /// store was given up. The next repair adds the stripes that only `NAME.moving` has.
+    fn has_stored_copy_of_lost_stripe(&self, name: &str) -> io::Result<bool> {
+        let local =
+            ShardStore { shards: self.shared.local.clone(), tables: self.shared.local.clone() };
+        for holder in self.shared.find_holders(name) {
+            let (url, store) = holder?;
+            let result = local.lacks_stripe_of(&format_moving_name(name), (store.objects, name));
+            if result.map_err(|error| add_url(&url, error))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether `target` has a shard `name` with more of this server's fragment indexes than

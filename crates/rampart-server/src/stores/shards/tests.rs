@@ -2,10 +2,10 @@ mod faults;
 
 use super::*;
 use crate::stores::{UploadSettings, ownership::StoreOwner};
-use rampart_core::ledger::sealing::{ShardStore, ShardWriter};
+use rampart_core::ledger::sealing::{ShardStore, ShardWriter, StoredTable};
 use rampart_storage::{FileDisk, remove_temporary_objects};
 use rampart_types::fragments::encode_stripe;
-use rampart_types::{FederationId, MemberId, Position, StripeRow, StripeTable};
+use rampart_types::{FederationId, MemberId, Position, Seal, StripeRow, StripeTable};
 use std::{fs, path::PathBuf};
 
 const SEALED_COUNT: u64 = 10;
@@ -386,4 +386,55 @@ fn the_zeros_of_a_lost_stripe_do_not_replace_fragments_that_an_import_has_added(
     import.append_stripe(&fragments).and(import.commit_shard()).unwrap();
     second_repair.append_lost_stripe(&table, 0).unwrap();
     check_error(second_repair.commit_shard(), "has added stripe 0 to shard-7-0");
+}
+
+/// Commits a shard of two stripes and its table, with zeros for each stripe that `is_lost`.
+fn write_stripes(store: &ShardStore, is_lost: [bool; 2]) -> StoredTable {
+    let (fragment_root, fragments) = encode_stripe(b"entries", &[1, 2]);
+    let row = StripeRow { subtree_root: Default::default(), fragment_root, byte_count: 7 };
+    let table = StripeTable { previous_frontier: Default::default(), rows: vec![row; 2] };
+    let mut writer = start_writer(store, &[1, 2]);
+    for (row_index, is_lost) in is_lost.into_iter().enumerate() {
+        match is_lost {
+            true => writer.append_lost_stripe(&table, row_index).unwrap(),
+            false => writer.append_stripe(&fragments).unwrap(),
+        }
+    }
+    let seal = Seal {
+        segment_index: 7,
+        first_position: Position(1),
+        last_position: Position(2),
+        generation: Position(0),
+        table_digest: Default::default(),
+        manifest_digest: Default::default(),
+    };
+    let stored = StoredTable { seal, table };
+    store.write_table(&stored).and(writer.commit_shard()).unwrap();
+    stored
+}
+
+#[test]
+fn the_zeros_of_a_lost_stripe_do_not_replace_fragments_in_a_store_that_returns() {
+    let cases = [
+        ([false, false], [true, false], [false, false]),
+        ([true, false], [false, true], [true, false]),
+        ([true, true], [false, true], [false, true]),
+    ];
+    for (stored_losses, local_losses, expected) in cases {
+        for store_name in [Some("first"), Some("second"), None] {
+            let fixture = Fixture::new();
+            let (shards, mut mover) = fixture.fill_first_store();
+            write_stripes(&build_shard_store(shards), stored_losses);
+            mover.run_pass().unwrap();
+            let directory = build_shard_store(DirectoryStore(fixture.open_data_disk()));
+            let stored = write_stripes(&directory, local_losses);
+            let (shards, mut mover) = fixture.start_server(store_name);
+            mover.run_pass().and_then(|()| mover.run_pass()).unwrap();
+            let shard = build_shard_store(shards).open_shard(&stored).unwrap().unwrap();
+            let losses =
+                Vec::from_iter(shard.read_stripes(0..2).unwrap().iter().map(Option::is_none));
+            assert_eq!(losses, expected, "{store_name:?}");
+            assert_eq!(fixture.list_shards(store_name.unwrap_or("data")).len(), 3);
+        }
+    }
 }

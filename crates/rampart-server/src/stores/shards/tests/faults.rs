@@ -188,3 +188,27 @@ fn an_outage_hides_only_the_shards_of_unsealed_segments_also_after_a_restart() {
         assert_eq!(fixture.list_shards("first").len(), 4);
     }
 }
+
+#[test]
+fn a_store_is_confirmed_from_its_first_answer_until_its_marker_is_missing() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    let (shards, mut mover) = fixture.start_server(Some("first"));
+    assert!(shards.has_unconfirmed_location());
+    mover.run_pass().unwrap();
+    let (_, store) = shards.0.find_holders("shard-0-0").remove(0).unwrap();
+    shards.0.observe_request::<()>(&store, Err(io::ErrorKind::NotConnected.into())).unwrap_err();
+    assert!(shards.get_revision().is_none() && !shards.has_unconfirmed_location());
+    for is_mounted in [false, true] {
+        fixture.set_mounted(is_mounted);
+        assert_eq!(mover.run_pass().is_ok(), is_mounted);
+        assert_eq!(shards.has_unconfirmed_location(), !is_mounted);
+    }
+    fixture.set_mounted(false);
+    fs::create_dir_all(fixture.get_path("first")).unwrap();
+    for store_name in [Some("first"), Some("second"), None] {
+        let (shards, mut mover) = fixture.start_server(store_name);
+        mover.run_pass().unwrap_err();
+        assert!(shards.has_unconfirmed_location(), "{store_name:?}");
+    }
+}
