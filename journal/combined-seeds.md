@@ -13,7 +13,7 @@ A seed of up to 7 servers that has drawn no feature now gets all of them with a 
 | The reverse order, which does not quadruple the time before the faults, under version 9 | Not timed | 60% of the CPU time built a searcher for each erased body and file |
 | Chosen: the same, with one searcher for each body | 6 s | See below |
 
-Of about 900 new seeds from 5000000000 on, run on four builds, one failed. In 5000002037 a job's write failed on a full disk, and the server halted at its next write, after that fault had ended.
+Of about 1,100 new seeds from 5000000000 on, run on five builds, one failed. In 5000002037 a job's write failed on a full disk, and the server halted at its next write, after that fault had ended.
 That halt is documented, and the simulator had not attributed it to the fault. The machine had no idle time for more seeds.
 
 ## The 53 failed seeds

@@ -20,4 +20,8 @@ A member that must encode one segment again now leaves the later ones as they ar
 
 **Test.** `sealing::seals_keep_up_with_segments_that_fill_faster_than_a_commit` has segments of 4 KiB. It left 37 of 68 unsealed, and now at most 2. `seals_keep_up_in_protocol_version_8` is expected to fail.
 
+**Segments that orders have outdated** still took a commit each, because a member built the new generation only of the first unsealed one. A model found that in seed 7008 of
+`--servers 4 --pruning --orders --member-changes --latest-version`, which sealed 1.6 segments a second. A member now builds it for every segment that takes votes, which changes no execution.
+In `orders::one_commit_seals_several_unsealed_segments_that_orders_have_outdated`, 48 seals took 16.4 s and now take 1.6 s. Each plan reads up to 16 stripe tables instead of one.
+
 **Related.** After an erasure, the backlog also delayed the handover of a change of members: [seed-10](seed-10-handover-waits-for-a-backlog-of-seals.md).

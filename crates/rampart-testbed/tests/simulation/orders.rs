@@ -369,3 +369,31 @@ fn an_earlier_erasure_does_not_delay_a_handover_during_a_backlog_of_seals() {
         "the handover lasts {seal_count} seals, and {control_count} in the control"
     );
 }
+
+#[test]
+fn one_commit_seals_several_unsealed_segments_that_orders_have_outdated() -> TestResult {
+    let scenario = create_sealing_scenario(4).with_erasure_policy(0, 1000).with_latest_version();
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_configuration(&mut simulation, 1, true)?;
+    simulation.stop_server(ServerIndex(3));
+    let disk = simulation.get_disk(ServerIndex(2));
+    disk.refuse_new_files(Some("shard-"));
+    let segment_count = simulation.list_segments().len() + 48;
+    simulation
+        .run_until("the backlog is complete", |it| it.list_segments().len() >= segment_count)?;
+    let entries = simulation.get_checker().get_entries();
+    let targets: Vec<_> = (simulation.list_segments().into_iter())
+        .filter_map(|segment| entries[segment].iter().find_map(ErasureTarget::from_entry))
+        .collect();
+    simulation.submit_order(ServerIndex(0), &targets, 2);
+    wait_for_enactment(&mut simulation)?;
+    disk.refuse_new_files(None);
+    let sealed_count = simulation.get_sealed_count();
+    wait_for_seals(&mut simulation, sealed_count + 1)?;
+    let started_at = simulation.get_time();
+    wait_for_seals(&mut simulation, segment_count as u64)?;
+    let duration = simulation.get_time() - started_at;
+    assert!(duration < Duration::from_secs(5), "48 seals took {duration:?}");
+    simulation.converge()?;
+    Ok(())
+}

@@ -118,12 +118,13 @@ impl ResealingWorker {
         let mut tables = shards.list_table_generations()?;
         let mut named_seals = Vec::new();
         let unsealed_index = seals.get_sealed_segment_count();
-        for generation in tables.get(&unsealed_index).into_iter().flatten().rev() {
-            if let Some(StoredTable { seal, .. }) =
-                self.read_own_table(unsealed_index, *generation)?
-            {
-                named_seals.push((seal, false));
-                break;
+        let open_indexes = unsealed_index..unsealed_index + state.count_open_segments();
+        for (index, generations) in tables.range(open_indexes) {
+            for generation in generations.iter().rev() {
+                if let Some(StoredTable { seal, .. }) = self.read_own_table(*index, *generation)? {
+                    named_seals.push((seal, false));
+                    break;
+                }
             }
         }
         let mut position = Position(1);
