@@ -39,6 +39,11 @@ pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
         }
         // The chain is read second, so that it includes all that `status` confirms.
         let (status, now) = (handle.get_ledger_status(), read_clock());
+        // A mirror that follows a minority of its upstreams always downloads, and is never fresh.
+        let confirmed_at = handle.0.upstreams.table.lock().find_time_confirmed_by_connected();
+        if state.is_some() && confirmed_at.is_some_and(|time| now <= time + MAX_ORDER_DELAY) {
+            return Ok(());
+        }
         let has_peers = handle.count_peers().connected_count > 0;
         // A download continues between two targets, and a saturated link can lose all peers briefly.
         let has_source = has_peers && status.catch_up_target.is_some();

@@ -99,6 +99,12 @@ impl UpstreamTable {
         times[times.len() - upstream_count]
     }
 
+    /// Like [`Self::find_confirmed_time`], for as many upstreams as are connected.
+    pub fn find_time_confirmed_by_connected(&self) -> Option<Timestamp> {
+        let connected_count = Some(self.count_upstreams().connected_count).filter(|it| *it > 0);
+        self.find_confirmed_time(connected_count?)
+    }
+
     pub(super) fn record_relay_failure(&mut self, index: usize, now: Timestamp) {
         self.states[index].relay_failed_at = Some(now);
     }
@@ -160,6 +166,17 @@ mod tests {
             table.record_reply(0, label, Some(now * 100), now);
             assert_eq!(confirm_claims(&mut table, 0), expected);
         }
+    }
+
+    #[test]
+    fn a_minority_confirms_the_log_until_a_further_upstream_is_ahead() {
+        let mut table = UpstreamTable::new(5, BOUND);
+        assert_eq!(table.find_time_confirmed_by_connected(), None);
+        record_claim(&mut table, 0, 10, 1);
+        assert_eq!(confirm_claims(&mut table, 10), None);
+        assert_eq!(table.find_time_confirmed_by_connected(), Some(Duration::from_secs(1)));
+        record_claim(&mut table, 1, 20, 2);
+        assert_eq!(table.find_time_confirmed_by_connected(), None);
     }
 
     #[test]
