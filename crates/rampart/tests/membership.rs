@@ -34,6 +34,15 @@ fn edit_config(cluster: &TestCluster, index: usize, edit: impl FnOnce(&mut Confi
     home.write_config(&config).unwrap();
 }
 
+/// Waits until the log of server `index` has every member's announcement of its version.
+fn wait_for_versions(cluster: &TestCluster, index: usize) {
+    wait_until("all members have announced their version", || {
+        let list = fetch_list(cluster, index, "member");
+        let mut members = list["members"].as_array().unwrap().iter();
+        members.all(|it| it["highest_version"] == rampart_types::MAX_PROTOCOL_VERSION)
+    });
+}
+
 #[test]
 fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     let mut cluster = TestCluster::start(4, 0);
@@ -53,8 +62,9 @@ fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     }
     run_as(&cluster, 0, "proposal create --set gc_depth=50").expect_failure(1, "has passed");
 
+    wait_for_versions(&cluster, 2);
     let expected = fetch_list(&cluster, 2, "proposal");
-    assert_eq!(expected["committed_position"], 4, "no automatic record precedes them");
+    assert_eq!(expected["committed_position"], 4 + 4, "only the versions are automatic records");
     cluster.wipe(3);
     (0..4).for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[0, 1, 2, 3]);
@@ -66,7 +76,7 @@ fn proposal_passes_and_survives_a_restart_a_lost_disk_and_an_audit() {
     assert_eq!(run_as(&cluster, 1, &format!("{vote} no --json")).expect_json(0)["stage"], "void");
     run_as(&cluster, 1, &format!("{vote} yes")).expect_failure(1, "is void");
     cluster.kill(1);
-    assert_eq!(run_as(&cluster, 1, "audit --json").expect_json(0)["entry_count"], 5);
+    assert_eq!(run_as(&cluster, 1, "audit --json").expect_json(0)["entry_count"], 4 + 5);
 }
 
 /// Proposes `options` with the home of server 0, and votes with those of servers 1 and 2.
@@ -188,6 +198,7 @@ fn servers_that_move_at_once_link_through_their_announced_addresses() {
         });
     };
     wait_for_address(&cluster, 1, 0);
+    (0..2).for_each(|index| wait_for_versions(&cluster, index));
     // Afterwards `peers` has only closed ports.
     for (index, address) in addresses.iter().enumerate() {
         cluster.kill(index);
@@ -204,7 +215,8 @@ fn servers_that_move_at_once_link_through_their_announced_addresses() {
     cluster.restart(1);
     cluster.wait_until_current(&[0, 1]);
     std::thread::sleep(Duration::from_secs(1));
-    assert_eq!(fetch_list(&cluster, 1, "member")["committed_position"], 2);
+    // Each server has announced one address and one version.
+    assert_eq!(fetch_list(&cluster, 1, "member")["committed_position"], 2 + 2);
 }
 
 #[tokio::test]
