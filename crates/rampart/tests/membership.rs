@@ -198,7 +198,12 @@ fn servers_that_move_at_once_link_through_their_announced_addresses() {
         });
     };
     wait_for_address(&cluster, 1, 0);
-    (0..2).for_each(|index| wait_for_versions(&cluster, index));
+    for observer in 0..2 {
+        wait_until("member 0 has announced its version", || {
+            fetch_list(&cluster, observer, "member")["members"][0]["highest_version"]
+                == rampart_types::MAX_PROTOCOL_VERSION
+        });
+    }
     // Afterwards `peers` has only closed ports.
     for (index, address) in addresses.iter().enumerate() {
         cluster.kill(index);
@@ -215,8 +220,8 @@ fn servers_that_move_at_once_link_through_their_announced_addresses() {
     cluster.restart(1);
     cluster.wait_until_current(&[0, 1]);
     std::thread::sleep(Duration::from_secs(1));
-    // Each server has announced one address and one version.
-    assert_eq!(fetch_list(&cluster, 1, "member")["committed_position"], 2 + 2);
+    // Member 0 has announced its address and then its version, member 1 both in one event.
+    assert_eq!(fetch_list(&cluster, 1, "member")["committed_position"], 3);
 }
 
 #[tokio::test]
