@@ -14,11 +14,14 @@ use rampart_core::ledger::snapshot::{
 };
 use rampart_types::{Position, Seal};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, sync::Arc};
+use std::{io, ops::RangeBounds, sync::Arc};
 
 /// Holds the last position that the log has lacked. While the file exists, a start without the
 /// index manifest replays the log from a snapshot.
 pub(super) const BASE_FILE_NAME: &str = "log-base";
+/// Holds the last position that the log lacked before the last installation. A start returns to
+/// that log if the installation's first block is not durable.
+const PREVIOUS_BASE_FILE_NAME: &str = "previous-log-base";
 
 impl Log {
     pub(super) fn get_snapshot_store(&self) -> SnapshotStore {
@@ -63,8 +66,7 @@ impl Log {
         &self,
         files: &BTreeMap<String, u64>,
     ) -> io::Result<Option<LogBase>> {
-        let (snapshots, first_positions) =
-            (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
+        let snapshots = self.get_snapshot_store();
         let mut indexes = snapshots.list_snapshots()?;
         let min_size = match files.contains_key(BASE_FILE_NAME) {
             _ if indexes.is_empty() => None,
@@ -77,9 +79,40 @@ impl Log {
             // server that lacks the others cannot vote for their seals.
             indexes.split_off(&count_sealed_segments(&snapshots, &indexes)?);
         }
+        self.prepare_oldest_base(indexes, min_size.., files)
+    }
+
+    /// Returns the snapshot at which the log started before the installation at `installed_size`, or
+    /// `None` if it started at position 1.
+    pub(super) fn prepare_previous_base(
+        &self,
+        installed_size: Position,
+        files: &BTreeMap<String, u64>,
+    ) -> io::Result<Option<LogBase>> {
+        let min_size = read_sealed_file(&*self.disk, PREVIOUS_BASE_FILE_NAME)?;
+        let Some(min_size) = min_size.filter(|it| *it > Position(0)) else { return Ok(None) };
+        let indexes = self.get_snapshot_store().list_snapshots()?;
+        self.prepare_oldest_base(indexes, min_size..installed_size, files)
+    }
+
+    /// Durably records where the log starts. It must precede an installation over a stored log.
+    pub(super) fn write_previous_base(&self) -> io::Result<()> {
+        let base_size = self.segments.get_first_position() - 1;
+        write_sealed_file(&*self.disk, PREVIOUS_BASE_FILE_NAME, &base_size)
+    }
+
+    /// Returns the first intact snapshot of `indexes` that ends in `log_sizes` and that stored entries follow.
+    fn prepare_oldest_base(
+        &self,
+        indexes: BTreeSet<u64>,
+        log_sizes: impl RangeBounds<Position>,
+        files: &BTreeMap<String, u64>,
+    ) -> io::Result<Option<LogBase>> {
+        let (snapshots, first_positions) =
+            (self.get_snapshot_store(), crate::segment::list_stored_segments(files));
         for index in indexes {
             let Some(manifest) = snapshots.read_manifest(index)? else { continue };
-            if manifest.get_log_size() >= min_size
+            if log_sizes.contains(&manifest.get_log_size())
                 && first_positions.contains(&(manifest.get_log_size() + 1))
             {
                 match self.prepare_base(&manifest) {

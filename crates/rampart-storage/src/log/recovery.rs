@@ -44,26 +44,26 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         true => options.disk.clone(),
         false => Arc::new(OverlayDisk::new(options.disk.clone())),
     };
-    let log = replay_log(disk.clone(), &options, true)?;
-    if log.store.get_head().is_some() || log.store.create_reader().get_log_size() == Position(0) {
+    let log = replay_log(disk.clone(), &options, None)?;
+    let log_size = log.store.create_reader().get_log_size();
+    if log.store.get_head().is_some() || log_size == Position(0) {
         return Ok(log);
     }
-    tracing::warn!(
-        "no certificate follows the installed snapshot; replaying the log from position 1"
-    );
+    tracing::warn!("no certificate follows the installed snapshot; replaying the earlier log");
     drop(log);
-    replay_log(disk, &options, false)
+    replay_log(disk, &options, Some(log_size))
 }
 
-/// Unless `uses_base`, ignores the index manifest and all snapshots.
+/// With `abandoned_size`, ignores the index manifest and the snapshot installed at that position.
 fn replay_log(
     disk: Arc<dyn Disk>,
     options: &LogOptions,
-    uses_base: bool,
+    abandoned_size: Option<Position>,
 ) -> Result<RecoveredLog, OpenError> {
     // The listing follows these two reads, so that it covers both while a server is writing.
     let (head_file, head_records) = HeadFile::open(&*disk)?;
-    let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?.filter(|_| uses_base);
+    let manifest = read_sealed_file::<Manifest>(&*disk, MANIFEST_FILE_NAME)?
+        .filter(|_| abandoned_size.is_none());
     let files = list_log_files(&*disk)?;
     let mut base = None;
     let (log, manifest) = match manifest.map(|it| Ok((open_log(&disk, options, &it)?, it))) {
@@ -85,9 +85,10 @@ fn replay_log(
                 day_ends: Vec::new(),
             };
             let log = open_log(&disk, options, &manifest).map_err(StoreError::from)?;
-            if uses_base {
-                base = log.prepare_stored_base(&files)?;
-            }
+            base = match abandoned_size {
+                Some(size) => log.prepare_previous_base(size, &files)?,
+                None => log.prepare_stored_base(&files)?,
+            };
             (log, manifest)
         }
     };

@@ -113,6 +113,30 @@ fn power_loss_at_each_step_of_pruning_leaves_every_entry_readable() -> TestResul
 }
 
 #[test]
+fn power_loss_during_an_installation_keeps_the_position_of_a_pruned_log() {
+    let server = ServerIndex(2);
+    let run = |operation_count: u64| -> TestResult {
+        let mut simulation = Simulation::new(create_pruning_scenario(4))?;
+        wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
+        let log_size = simulation.get_log_reader(server).unwrap().get_log_size();
+        simulation.crash_server(server, CrashKind::Kill);
+        let seals = simulation.get_checker().get_control_state().get_seals();
+        let sealed_count = seals.get_sealed_segment_count();
+        wait_for_seals(&mut simulation, sealed_count + 20)?;
+        simulation.start_server(server)?;
+        simulation.arm_crash(server, CrashKind::PowerLoss, u64::MAX);
+        simulation.get_disk(server).fail_after_creation("log-base", operation_count);
+        simulation.run_until("server 2 crashes", |it| it.get_view(server).is_none())?;
+        simulation.start_server(server)?;
+        let recovered_size = simulation.get_log_reader(server).unwrap().get_log_size();
+        assert!(recovered_size >= log_size, "step {operation_count}: {recovered_size} entries");
+        simulation.converge()?;
+        Ok(())
+    };
+    (0..8u64).into_par_iter().for_each(|step| run(3 * step).unwrap());
+}
+
+#[test]
 fn history_survives_the_loss_of_f_servers_beside_f_liars_and_a_power_loss_of_all() -> TestResult {
     let mut scenario = create_pruning_scenario(7);
     scenario.liars.extend([5, 6].map(|it| (ServerIndex(it), vec![Behaviour::FalseHistory])));

@@ -20,6 +20,7 @@ impl LogStore {
     /// Continues after `base`. Readers keep the old tip until the next block is synced.
     pub(super) fn restart_at(&mut self, base: &LogBase) -> LogResult<()> {
         assert!(self.frozen_tip.is_none() && !self.has_unsynced_records, "the log is not synced");
+        self.log.write_previous_base()?;
         self.tip = self.log.install_base(base)?;
         self.flush_tip = self.tip.clone();
         self.detached.restart_at(base.get_log_size() + 1);
