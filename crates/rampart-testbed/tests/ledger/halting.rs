@@ -4,6 +4,7 @@ use crate::federation::{IMPORTED_ACCOUNT, TestFederation, get_stored_index};
 use rampart_core::ledger::HaltReason;
 use rampart_core::protocol::{LedgerMessage, LedgerRequest};
 use rampart_testbed::memory_disk::MemoryDisk;
+use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::{EventKind, Position};
 use std::time::Duration;
 
@@ -101,6 +102,28 @@ fn a_fork_halt_survives_a_power_loss_and_the_kept_log_still_spreads() {
     federation.network.run_until(|network| (1..4).all(|it| get_stored_index(network, it) == 4));
     assert_eq!(federation.read_log(3), other.read_log(1));
     expect_fork_halt(&mut federation, 0..4);
+}
+
+#[test]
+fn an_empty_server_downloads_the_kept_log_of_a_fork_from_a_peer_that_has_pruned() {
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    let mut other = TestFederation::start_with_stripes(4, 4, 16);
+    federation.seal_segments(24);
+    federation.set_disk_limit(1, DiskLimit::Bytes(1));
+    federation.wait_for_pruning(1, PruningWait::Retention);
+    let kept_index = federation.get_stored_index(1);
+    other.create_votes(1);
+    other.commit_votes(kept_index as usize, 0);
+    other.network.stop(0);
+    [0, 2, 3].into_iter().for_each(|server| federation.network.stop(server));
+    federation.network.servers[0].disk = other.network.servers[0].disk.copy();
+    federation.network.start(0);
+    expect_fork_halt(&mut federation, 0..2);
+    federation.network.stop(0);
+    federation.network.servers[0].disk = MemoryDisk::new();
+    federation.network.start(0);
+    federation.network.run_until(|network| get_stored_index(network, 0) == kept_index);
+    expect_fork_halt(&mut federation, 0..2);
 }
 
 #[test]

@@ -225,7 +225,9 @@ impl Joiner {
         let lag = self.awaited_target.map_or(Duration::ZERO, |it| effects.now - it.1);
         self.is_lagging = self.is_far_behind
             && (start > log_size || lag >= self.request_timeout * LAG_TIMEOUT_COUNT);
-        match target.filter(|it| it.log_size >= start + min_gap && log.is_executing()) {
+        // After a fork, a resume needs the stored entries, which an installation would hide.
+        let may_install = log.is_executing() || log_size == Position(0);
+        match target.filter(|it| it.log_size >= start + min_gap && may_install) {
             Some(target) => self.probe_peers(target.commit_index, sources, effects),
             None if self.blocked_position.is_some() => {
                 self.probe_peers(log.get_head().commit_index, sources, effects)

@@ -55,6 +55,9 @@ impl Log {
         self.executed_commits.clear();
         self.unstored_spans.clear();
         self.append_block(block, None)?;
+        if !self.is_executing {
+            return Ok(());
+        }
         self.executor.advance_to(self.head.log_size, self.head.day);
         self.unread_range = PositionRange { first: Position(1), last: self.head.log_size };
         self.frontier = self.read_stored_frontier()?;
