@@ -125,11 +125,15 @@ impl GenerationBuilder {
     }
 
     /// Encodes the `entries` of [`Self::get_required_stripe`], with stubs at `omitted_positions`.
+    ///
+    /// If `sealed`, the certified table of this generation, has kept the base's row in place of the
+    /// new one, the stripe was lost at that seal. It is then skipped, and its index is returned.
     pub fn encode_stripe(
         &mut self,
         entries: &[Entry],
         omitted_positions: &BTreeSet<Position>,
-    ) -> Result<(), SealingError> {
+        sealed: Option<&StoredTable>,
+    ) -> Result<Option<usize>, SealingError> {
         let (row, mut frontier) =
             (&mut self.stored.table.rows[self.row_index], MerkleFrontier::default());
         frontier.extend(&Entry::compute_leaf_hashes(entries));
@@ -141,10 +145,15 @@ impl GenerationBuilder {
             encode_entry_or_omit_body(it, (&self.policy, omitted_positions), &mut stripe)
         })?;
         let (fragment_root, fragments) = encode_stripe(&stripe, self.shard.get_indexes());
+        if let Some(sealed) = sealed.filter(|it| it.table.rows[self.row_index] == *row)
+            && fragment_root != row.fragment_root
+        {
+            return self.skip_stripe(sealed).map(Some);
+        }
         (row.fragment_root, row.byte_count) = (fragment_root, stripe.len() as u32);
         self.shard.append_stripe(&fragments)?;
         (self.row_index, self.is_row_damaged) = (self.row_index + 1, false);
-        Ok(())
+        Ok(None)
     }
 
     /// Leaves out the stripe of [`Self::get_required_stripe`], and returns the index of its row. That

@@ -215,8 +215,18 @@ impl ResealingWorker {
     ) -> Result<Option<StoredTable>, SealingError> {
         let (mut base_table, mut generations) = (None, task.table_generations.clone());
         generations.extend(task.is_sealed.then_some(task.seal.generation));
+        // A store that returns can have the only fragments of stripes, and their table is retired.
+        generations.extend(task.iter_replaced_generations());
         for generation in generations.iter().rev().filter(|it| task.is_enacted(**it, policy)) {
-            let Some(stored) = self.read_table(task, *generation)? else { continue };
+            let key = (task.seal.segment_index, *generation);
+            let is_of_segment = |it: &Seal| it.manifest_digest == task.seal.manifest_digest;
+            let stored = match self.read_table(task, *generation)? {
+                None if task.shard_generations.contains(generation) => {
+                    self.stores.shards.find_table(key, is_of_segment)?
+                }
+                stored => stored,
+            };
+            let Some(stored) = stored else { continue };
             match self.stores.shards.open_shard(&stored)? {
                 Some(shard) if shard.verify_last_stripe()? => return Ok(Some(stored)),
                 Some(_) => base_table = Some(stored),
@@ -287,7 +297,14 @@ impl ResealingWorker {
             (None, _) if builder.is_complete() => return builder.store_generation(&self.stores),
             (None, _) => builder.copy_stripes()?,
             (Some(_), Input::Entries(entries, _)) => {
-                builder.encode_stripe(&entries, &omitted_positions)?
+                let task = &mut self.tasks[0];
+                let sealed = match task.is_sealed && generation == task.seal.generation {
+                    true => self.stores.shards.read_sealed_table(&task.seal)?,
+                    false => None,
+                };
+                let skipped_row_index =
+                    builder.encode_stripe(&entries, &omitted_positions, sealed.as_ref())?;
+                task.skipped_row_indexes.extend(skipped_row_index)
             }
             // Other members may encode the stripe. A lost one keeps its row in the new generation.
             (Some(_), Input::Unavailable { is_lost })
