@@ -23,6 +23,8 @@ export interface MatchReply extends Matches {
 export interface CoveredPage extends Matches {
   /** Whether a further reply would add little. */
   isSufficient: boolean;
+  /** Whether some reply has ended the query, at `next` or later. */
+  hasCompleteReply: boolean;
   /** The servers that have examined all of it. */
   urls: string[];
 }
@@ -75,6 +77,7 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
     next,
     isComplete,
     isSufficient: isKnownEnd || entries.length === query.limit || count >= Math.min(maxCount, MIN_ADVANCE),
+    hasCompleteReply: replies.some((reply) => reply.isComplete),
     urls: replies.filter((reply) => measureDistance(reply.next) >= count).map(({ url }) => url),
   };
 }

@@ -110,10 +110,12 @@ export class MatchReader {
     // The log may grow faster than the replies of `f + 1` servers agree on its end.
     const lastPosition = this.positionTracker.getKnownPosition();
     let entries: Entry[] = [];
-    for (let rotationTime: number | undefined; ; ) {
+    for (let rotationTime: number | undefined, endPosition = Infinity; ; ) {
       const { next, cursor } = page;
       entries = entries.concat(page.entries);
-      const isComplete = page.isComplete && (isPastLastPosition(query, next) || next > lastPosition);
+      // A scan may be slower than the log's growth, so its end is fixed once.
+      if (page.hasCompleteReply && query.order !== "desc") endPosition = Math.min(endPosition, this.positionTracker.getKnownPosition());
+      const isComplete = next > endPosition || (page.isComplete && (isPastLastPosition(query, next) || next > lastPosition));
       if (isComplete || entries.length >= limit) return { entries, next, isComplete, cursor };
       // A liar's short pages arrive before any hedge, so the servers take turns.
       if (performance.now() >= (rotationTime ??= performance.now() + POLL_TIMEOUT_MS)) {

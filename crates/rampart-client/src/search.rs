@@ -158,13 +158,19 @@ impl FederationClient {
     ///
     /// While fewer than `f + 1` servers answer the filter, it reads all entries.
     pub async fn fetch_entries(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
-        let mut matches = self.fetch_covered_page(query).await?.matches;
+        let CoveredPage { mut matches, mut has_complete_reply, .. } =
+            self.fetch_covered_page(query).await?;
         // The log may grow faster than the replies of `f + 1` servers agree on its end.
         let last_position = self.get_known_position();
-        let mut rotation_time = None;
+        let (mut rotation_time, mut end_position) = (None, None);
         loop {
+            // A scan may be slower than the log's growth, so its end is fixed once.
+            if has_complete_reply && query.order == Order::Ascending {
+                end_position.get_or_insert(self.get_known_position());
+            }
             matches.is_complete &=
                 query.is_past_last_position(matches.next) || matches.next > last_position;
+            matches.is_complete |= end_position.is_some_and(|it| matches.next > it);
             if matches.is_complete || matches.entries.len() >= query.limit {
                 return Ok(matches);
             }
@@ -177,6 +183,7 @@ impl FederationClient {
             let cursor = matches.cursor;
             let query = EntryQuery { from, limit, cursor, is_waiting: false, ..query.clone() };
             let page = self.fetch_covered_page(&query).await?;
+            has_complete_reply = page.has_complete_reply;
             matches.entries.extend(page.matches.entries);
             matches = Matches { entries: matches.entries, ..page.matches };
         }

@@ -36,6 +36,8 @@ pub(super) struct CoveredPage {
     pub matches: Matches,
     /// Whether a further reply would add little.
     pub is_sufficient: bool,
+    /// Whether some reply has ended the query, at `next` or later.
+    pub has_complete_reply: bool,
     /// The servers that have examined all of it.
     pub server_indexes: BTreeSet<usize>,
 }
@@ -99,6 +101,7 @@ pub(super) fn combine_replies(
         is_sufficient: is_known_end
             || entries.len() == query.limit
             || count >= max_count.min(MIN_ADVANCE),
+        has_complete_reply: replies.iter().any(|it| it.matches.is_complete),
         server_indexes: covering_replies.map(|it| it.server_index).collect(),
         matches: Matches { entries, next, is_complete, cursor },
     })

@@ -80,6 +80,22 @@ async fn a_filtered_read_without_enough_servers_scans_any_number_of_pages() {
 }
 
 #[tokio::test]
+async fn a_scan_that_is_slower_than_the_log_grows_ends_at_a_current_position() {
+    let founders = Branch::new(Parameters::default());
+    let branches = Vec::from_iter((1..=30).map(|it| founders.clone().add_posts("post", 2 * it)));
+    let scan_count = AtomicUsize::new(0);
+    // The log grows by two entries for each entry that is scanned.
+    let growing = LogServer::start_with(&founders, move |_, request| {
+        let index = scan_count.fetch_add(request.contains("limit=10000").into(), Relaxed);
+        branches[index.min(29)].build_reply(&request.replace("limit=10000", "limit=1"), None)
+    });
+    let failing = LogServer::start_with(&founders, |_, _| build_error(ErrorCode::Unavailable, 1));
+    let query = build_query(EntryKind::Moderation, Order::Ascending);
+    let matches = founders.connect(&[&growing, &failing]).fetch_entries(&query).await.unwrap();
+    assert!(matches.is_complete && matches.next < Position(40), "next is {}", matches.next);
+}
+
+#[tokio::test]
 async fn a_filtered_read_waits_for_servers_whose_pages_precede_a_known_change_of_keys() {
     let founders = Branch::new(Parameters::default());
     let rotated = founders.clone().replace_keys(&[0]).add_posts("later", 1);

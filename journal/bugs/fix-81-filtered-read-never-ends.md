@@ -1,0 +1,8 @@
+# fix-81: a filtered read never ended under load
+
+- **Found by:** an independent test by a model, of the fix of [fix-61](fix-61-filtered-read-is-truncated.md). 0.4.0 does not have it.
+- **How it showed:** with `f + 1` listed servers, one of them frozen, an ascending `fetchEntries` followed a log that grew by 600 kB/s.
+- **Cause:** the scan ended only at the log's moving end.
+- **Fix:** both clients fix the end at the known position, once a reply has ended the query.
+- **Test:** `a_scan_that_is_slower_than_the_log_grows_ends_at_a_current_position` in `client_answers`.
+- **Still open, without a test:** each scanned page first waits for the frozen server. That read took 49 s, and 3.5 s in 0.4.0, which trusts one server.
