@@ -9,6 +9,8 @@ use std::{collections::VecDeque, time::Duration};
 struct Claim {
     position: Position,
     complete_until: Timestamp,
+    /// If `false`, the claim covers only that upstream's own log.
+    is_current: bool,
 }
 
 /// The state of one upstream.
@@ -23,6 +25,8 @@ pub(crate) struct UpstreamState {
     claims: VecDeque<Claim>,
     /// The latest `complete_until` among the claims whose positions the mirror holds.
     confirmed_at: Option<Timestamp>,
+    /// Like `confirmed_at`, but also counts the replies that are not `current`.
+    reached_at: Option<Timestamp>,
     /// When it last lost a relayed event, or did not answer a submission.
     relay_failed_at: Option<Timestamp>,
 }
@@ -66,10 +70,12 @@ impl UpstreamTable {
         let state = &mut self.states[index];
         (state.label, state.error, state.replied_at) = (Some(label), None, now);
         state.claims.retain(|claim| claim.complete_until + self.freshness_bound >= now);
-        if let (ServerState::Current, Some(time)) = (label.state, complete_until) {
-            let (position, complete_until) = (label.committed_position, time.min(now));
-            state.claims.push_back(Claim { position, complete_until });
-        }
+        let complete_until = complete_until.filter(|_| label.state == ServerState::Current);
+        state.claims.push_back(Claim {
+            position: label.committed_position,
+            complete_until: complete_until.map_or(now, |time| time.min(now)),
+            is_current: complete_until.is_some(),
+        });
     }
 
     pub(super) fn record_error(&mut self, index: usize, error: String) {
@@ -84,9 +90,12 @@ impl UpstreamTable {
 
     /// Confirms the claims up to `position`, which the mirror serves.
     pub(super) fn confirm_claims(&mut self, position: Position) {
-        for UpstreamState { claims, confirmed_at, .. } in &mut self.states {
-            let held_claims = claims.iter().filter(|claim| claim.position <= position);
-            *confirmed_at = held_claims.map(|it| it.complete_until).chain(*confirmed_at).max();
+        for UpstreamState { claims, confirmed_at, reached_at, .. } in &mut self.states {
+            for claim in claims.iter().filter(|claim| claim.position <= position) {
+                let time = Some(claim.complete_until);
+                *reached_at = time.max(*reached_at);
+                *confirmed_at = time.filter(|_| claim.is_current).max(*confirmed_at);
+            }
             claims.retain(|claim| claim.position > position);
         }
     }
@@ -99,10 +108,9 @@ impl UpstreamTable {
         times[times.len() - upstream_count]
     }
 
-    /// Like [`Self::find_confirmed_time`], for as many upstreams as are connected.
+    /// Returns the latest time at which no connected upstream had more than the mirror has now.
     pub fn find_time_confirmed_by_connected(&self) -> Option<Timestamp> {
-        let connected_count = Some(self.count_upstreams().connected_count).filter(|it| *it > 0);
-        self.find_confirmed_time(connected_count?)
+        self.states.iter().filter(|it| it.label.is_some()).map(|it| it.reached_at).min()?
     }
 
     pub(super) fn record_relay_failure(&mut self, index: usize, now: Timestamp) {
@@ -177,6 +185,19 @@ mod tests {
         assert_eq!(table.find_time_confirmed_by_connected(), Some(Duration::from_secs(1)));
         record_claim(&mut table, 1, 20, 2);
         assert_eq!(table.find_time_confirmed_by_connected(), None);
+    }
+
+    #[test]
+    fn an_upstream_without_a_quorum_delays_reads_only_while_it_is_ahead() {
+        let (mut table, time) = (UpstreamTable::new(2, BOUND), Duration::from_secs(2));
+        record_claim(&mut table, 0, 10, 2);
+        let state = ServerState::NoQuorum;
+        let label = Label { committed_position: Position(11), day: Default::default(), state };
+        table.record_reply(1, label, Some(Duration::ZERO), time);
+        assert_eq!(confirm_claims(&mut table, 10), None);
+        assert_eq!(table.find_time_confirmed_by_connected(), None);
+        assert_eq!(confirm_claims(&mut table, 11), None);
+        assert_eq!(table.find_time_confirmed_by_connected(), Some(time));
     }
 
     #[test]
