@@ -44,14 +44,18 @@ pub(crate) fn recover_log(options: LogOptions) -> Result<RecoveredLog, OpenError
         true => options.disk.clone(),
         false => Arc::new(OverlayDisk::new(options.disk.clone())),
     };
-    let log = replay_log(disk.clone(), &options, None)?;
-    let log_size = log.store.create_reader().get_log_size();
-    if log.store.get_head().is_some() || log_size == Position(0) {
-        return Ok(log);
+    let mut log = replay_log(disk.clone(), &options, None)?;
+    // Each further replay starts at an earlier snapshot, or at position 1.
+    while log.store.get_head().is_none()
+        && let log_size @ Position(1..) = log.store.create_reader().get_log_size()
+    {
+        tracing::warn!("no certificate follows the installed snapshot; replaying the earlier log");
+        drop(log);
+        // The previous replay's sync has ended the caller's scope.
+        let _retry_scope = options.is_writable.then(|| options.disk.enter_retry_scope());
+        log = replay_log(disk.clone(), &options, Some(log_size))?;
     }
-    tracing::warn!("no certificate follows the installed snapshot; replaying the earlier log");
-    drop(log);
-    replay_log(disk, &options, Some(log_size))
+    Ok(log)
 }
 
 /// With `abandoned_size`, ignores the index manifest and the snapshot installed at that position.

@@ -116,14 +116,21 @@ fn power_loss_at_each_step_of_pruning_leaves_every_entry_readable() -> TestResul
 fn power_loss_during_an_installation_keeps_the_position_of_a_pruned_log() {
     let server = ServerIndex(2);
     let run = |operation_count: u64| -> TestResult {
-        let mut simulation = Simulation::new(create_pruning_scenario(4))?;
+        let mut scenario = create_pruning_scenario(4);
+        // Larger chunks would download the gap before the manifest of a snapshot arrives.
+        scenario.ledger_config.chunk_bytes = 256;
+        let mut simulation = Simulation::new(scenario)?;
         wait_for_pruning(&mut simulation, build_set(0..4), 2)?;
         let log_size = simulation.get_log_reader(server).unwrap().get_log_size();
         simulation.crash_server(server, CrashKind::Kill);
         let seals = simulation.get_checker().get_control_state().get_seals();
         let sealed_count = seals.get_sealed_segment_count();
-        wait_for_seals(&mut simulation, sealed_count + 20)?;
+        wait_for_seals(&mut simulation, sealed_count + 40)?;
         simulation.start_server(server)?;
+        // Pruning writes `log-base` too.
+        simulation.run_until("a snapshot is downloading", |it| {
+            get_view(it, 2).ledger.joining.snapshot.is_some()
+        })?;
         simulation.arm_crash(server, CrashKind::PowerLoss, u64::MAX);
         simulation.get_disk(server).fail_after_creation("log-base", operation_count);
         simulation.run_until("server 2 crashes", |it| it.get_view(server).is_none())?;
@@ -133,7 +140,9 @@ fn power_loss_during_an_installation_keeps_the_position_of_a_pruned_log() {
         simulation.converge()?;
         Ok(())
     };
-    (0..8u64).into_par_iter().for_each(|step| run(3 * step).unwrap());
+    (0..8u64).into_par_iter().for_each(|step| {
+        run(3 * step).unwrap_or_else(|failure| panic!("step {step}: {failure:?}"))
+    });
 }
 
 #[test]
