@@ -76,8 +76,11 @@ fn a_member_with_a_replaced_store_is_ready_only_while_its_peers_leave_slack() {
     register_accounts(&cluster, 0..2600);
     let probes = [0, 1].map(|server| Probe::new(&cluster, server));
     let has_pruned = |it: &Probe| it.fetch_status().body.history.first_indexed_position.0 > 1;
+    // The status shows pruning before it is durable. The deletion of the segment's file follows that.
+    let first_segment_path = cluster.get_home(0).join(format!("data/entries-{:020}", 1));
     wait_until("the first segment is pruned and its shard has moved", || {
         has_pruned(&probes[0])
+            && !first_segment_path.exists()
             && list_objects(&format_url(&cluster, "server-0/data"), "shard-0-").is_empty()
     });
     cluster.kill(0);
