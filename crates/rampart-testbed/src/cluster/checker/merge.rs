@@ -51,8 +51,17 @@ pub struct MergedHistory {
     pub interrupted_history_count: usize,
     /// When each position was first known to be saved, from a receipt or an honest server.
     pub saved: Timeline,
-    /// For the position of each group, when the last live server served it.
-    delivery_times: BTreeMap<Position, Option<TimeMs>>,
+    /// The delivery of the position of each group.
+    deliveries: BTreeMap<Position, Delivery>,
+}
+
+/// When shares of the live servers had served a position. `None` means never.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delivery {
+    pub half_ms: Option<TimeMs>,
+    pub ninety_percent_ms: Option<TimeMs>,
+    pub last_ms: Option<TimeMs>,
+    pub last_server: Option<ServerIndex>,
 }
 
 impl ServerHistory {
@@ -124,7 +133,7 @@ impl MergedHistory {
             switches: BTreeMap::new(),
             interrupted_history_count: 0,
             saved: Timeline::default(),
-            delivery_times: BTreeMap::new(),
+            deliveries: BTreeMap::new(),
         };
         histories.into_iter().for_each(|history| merged.add_history(history));
         merged.build_indexes();
@@ -134,7 +143,12 @@ impl MergedHistory {
     /// Returns when the events of `group` were complete: receipted, and served by every live
     /// server. Returns `None` if a live server never served them.
     pub fn get_completion_time(&self, group: &SavedGroup) -> Option<TimeMs> {
-        self.delivery_times[&group.position].map(|time_ms| time_ms.max(group.receipt_time_ms))
+        self.get_delivery(group).last_ms.map(|time_ms| time_ms.max(group.receipt_time_ms))
+    }
+
+    /// Returns when the servers served the events of `group`.
+    pub fn get_delivery(&self, group: &SavedGroup) -> Delivery {
+        self.deliveries[&group.position]
     }
 
     /// Returns the length of the period in which memory must level off.
@@ -225,17 +239,26 @@ impl MergedHistory {
 
         // Servers that were never observed are reported by the checker, and delay nothing.
         let observed: Vec<_> =
-            self.servers.values().filter(|entry| !entry.announcements.is_empty()).collect();
+            self.servers.iter().filter(|(_, entry)| !entry.announcements.is_empty()).collect();
         let positions: BTreeSet<_> = self.groups.iter().map(|group| group.position).collect();
-        let find_delivery_time = |position| {
-            let saved_time_ms = self.saved.find_time(position)?;
-            observed.iter().try_fold(saved_time_ms, |latest_ms, entry| {
-                Some(latest_ms.max(entry.find_delivery_time(position, saved_time_ms)?))
-            })
+        let find_delivery = |position| {
+            let saved_ms = self.saved.find_time(position)?;
+            let mut times: Vec<_> = (observed.iter())
+                .filter(|(_, entry)| !entry.is_absent_during(&(saved_ms..saved_ms + 1)))
+                .map(|(server, entry)| (entry.find_delivery_time(position, saved_ms), **server))
+                .collect();
+            times.sort_unstable_by_key(|(time_ms, _)| time_ms.unwrap_or(TimeMs::MAX));
+            let find_time = |percent: usize| match (times.len() * percent).div_ceil(100) {
+                0 => Some(saved_ms),
+                count => times[count - 1].0,
+            };
+            let [half_ms, ninety_percent_ms, last_ms] = [50, 90, 100].map(find_time);
+            let last_server = times.last().map(|(_, server)| *server);
+            Some(Delivery { half_ms, ninety_percent_ms, last_ms, last_server })
         };
-        self.delivery_times = positions
+        self.deliveries = positions
             .into_par_iter()
-            .map(|position| (position, find_delivery_time(position)))
+            .map(|position| (position, find_delivery(position).unwrap_or_default()))
             .collect();
     }
 }

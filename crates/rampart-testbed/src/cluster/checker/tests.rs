@@ -134,6 +134,9 @@ fn correct_history_passes_and_latency_waits_for_the_last_server() {
     assert_eq!((report.offered_count, report.saved_count), (1200, 1200));
     assert_eq!((report.latency_ms.p50, report.latency_ms.max), (600, 600));
     assert_eq!(report.receipt_latency_ms.max, 200);
+    let tail = report.tail;
+    assert_eq!((tail.half_served_ms.max, tail.ninety_percent_served_ms.max), (400, 600));
+    assert_eq!(tail.last_servers, [(ServerIndex(3), 1.0)]);
 }
 
 #[test]

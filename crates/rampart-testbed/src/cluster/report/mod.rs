@@ -5,12 +5,14 @@ mod latency;
 mod network;
 mod reads;
 mod switches;
+mod tail;
 
 pub use costs::Costs;
 pub use latency::{INFINITE_LATENCY_MS, Percentiles};
 pub(super) use network::NetworkMeter;
 pub use network::{NetworkReport, QueueReport};
 pub use switches::SwitchReport;
+pub use tail::Tail;
 
 use crate::cluster::checker::{MergedHistory, Violation, find_violations};
 use crate::cluster::history::{ReadSummary, TimeMs};
@@ -40,6 +42,7 @@ pub struct Report {
     /// From the scheduled send time until the receipt is verified and every live server serves it.
     pub latency_ms: Percentiles,
     pub receipt_latency_ms: Percentiles,
+    pub tail: Tail,
     pub worst_server_p99_ms: u64,
     pub worst_server_index: Option<ServerIndex>,
     pub violation_count: usize,
@@ -209,6 +212,7 @@ impl Report {
             events_per_second: total.saved_count as f64 / window_seconds.max(receipt_seconds),
             latency_ms: total.latencies.compute_percentiles(),
             receipt_latency_ms: tallies.receipt_latencies.compute_percentiles(),
+            tail: Tail::new(history, &window_ms),
             worst_server_p99_ms: worst_origin.map_or(INFINITE_LATENCY_MS, |(p99_ms, _)| p99_ms),
             worst_server_index: worst_origin.map(|(_, origin)| origin),
             violation_count,
@@ -296,6 +300,7 @@ impl fmt::Display for Report {
             ),
             ("Latency", self.latency_ms.to_string()),
             ("Receipt", self.receipt_latency_ms.to_string()),
+            ("Tail", self.tail.to_string()),
             ("Worst origin", format!("p99 {}", format_latency(self.worst_server_p99_ms))),
             (
                 "Server",
