@@ -22,6 +22,9 @@ use tokio::time::{sleep, timeout};
 const DIAL_SLOT_COUNT: usize = 2;
 const DIAL_SPACING: Duration = Duration::from_millis(1);
 pub(super) const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
+/// The backoff after a failed dial is at least this for each member without a link, so the loss of `f`
+/// peers causes 40 further dials a second. A server that starts again dials its peers itself.
+const BACKOFF_PER_UNLINKED_MEMBER: Duration = Duration::from_millis(25);
 /// The pause after `accept` fails, which happens when descriptors run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each new link makes the machines resend data, so one peer gets only this many at once.
@@ -144,6 +147,13 @@ impl Connector {
         }
     }
 
+    /// Returns the shortest pause after a failed dial.
+    fn compute_min_backoff(&self) -> Duration {
+        let members = self.peers.get_directory().get_members().collect_peers();
+        let unlinked_count = members.iter().filter(|it| !self.peers.has_live_link(*it)).count();
+        (BACKOFF_PER_UNLINKED_MEMBER * unlinked_count as u32).min(self.settings.max_dial_backoff)
+    }
+
     /// Returns this server's peer index, if it is a peer and has no links to a quorum.
     fn find_isolated_index(&self) -> Option<ServerIndex> {
         let directory = self.peers.get_directory();
@@ -259,6 +269,7 @@ impl Dialler {
                     Ok(()) => is_error_logged = false,
                     Err(HandshakeError::Io(error)) => {
                         tracing::debug!(%peer, %address, %error, "cannot connect to a peer");
+                        backoff = backoff.max(self.connector.compute_min_backoff());
                     }
                     Err(_) if is_error_logged => {}
                     Err(error) => {

@@ -1,6 +1,6 @@
 //! Resolves the names of peers from `/etc/hosts` and the DNS, without a thread for each lookup.
 //!
-//! Lookups share no state, so a name that times out delays no other, and each sees the current files.
+//! Lookups share only the parsed files, so a name that times out delays no other, and each sees the current files.
 
 use crate::PeerAddress;
 use crate::pool::{Priority, WorkerPool};
@@ -9,6 +9,7 @@ use hickory_resolver::net::{NetError, runtime::TokioRuntimeProvider};
 use hickory_resolver::proto::op::Query;
 use hickory_resolver::proto::rr::{Name, RecordType};
 use hickory_resolver::{Hosts, TokioResolver, lookup::Lookup, system_conf::parse_resolv_conf};
+use parking_lot::Mutex;
 use std::net::{IpAddr, SocketAddr};
 use std::{fs, io, sync::Arc, time::Duration};
 use tracing::subscriber::{NoSubscriber, set_default};
@@ -21,16 +22,34 @@ const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The contents of `/etc/hosts` and `/etc/resolv.conf`.
 type SystemFiles = (Hosts, Result<(ResolverConfig, ResolverOpts), NetError>);
 
+/// The latest contents of both files, and their parsed form. Parsing takes 20 µs for each host, and
+/// the loss of `f` peers causes `f` lookups at once.
+#[derive(Default)]
+struct FileCache(Option<([Vec<u8>; 2], Arc<SystemFiles>)>);
+
+impl FileCache {
+    /// Parses the `contents` of `/etc/hosts` and `/etc/resolv.conf`, unless they are unchanged.
+    fn parse_files(&mut self, contents: [Vec<u8>; 2]) -> Arc<SystemFiles> {
+        self.0.take_if(|(cached_contents, _)| *cached_contents != contents);
+        let (_, files) = self.0.get_or_insert_with(|| {
+            let files = parse_system_files(&contents[0], &contents[1]);
+            (contents, Arc::new(files))
+        });
+        files.clone()
+    }
+}
+
 pub(super) struct Resolver {
     file_reader: Arc<WorkerPool>,
-    read_files: Arc<dyn Fn() -> SystemFiles + Send + Sync>,
+    read_files: Arc<dyn Fn() -> Arc<SystemFiles> + Send + Sync>,
 }
 
 impl Resolver {
     pub fn new() -> io::Result<Self> {
-        let read_files = || {
+        let cache = Mutex::new(FileCache::default());
+        let read_files = move || {
             let read_file = |path| fs::read(path).unwrap_or_default();
-            parse_system_files(&read_file("/etc/hosts"), &read_file("/etc/resolv.conf"))
+            cache.lock().parse_files(["/etc/hosts", "/etc/resolv.conf"].map(read_file))
         };
         let file_reader = WorkerPool::new("resolver", Priority::Normal, 1)?;
         Ok(Self { file_reader, read_files: Arc::new(read_files) })
@@ -45,11 +64,11 @@ impl Resolver {
         let port = port.parse().expect("an address has a valid port");
         let name = Name::from_ascii(host).map_err(io::Error::other)?;
         let read_files = self.read_files.clone();
-        let (hosts, dns_settings) = self.file_reader.run_job(move || read_files()).await;
+        let (hosts, dns_settings) = &*self.file_reader.run_job(move || read_files()).await;
         let find_host = |kind| hosts.lookup_static_host(&Query::query(name.clone(), kind));
         let mut addresses = list_addresses([RecordType::A, RecordType::AAAA].map(find_host));
         if addresses.is_empty() {
-            let (config, options) = dns_settings.map_err(io::Error::other)?;
+            let (config, options) = dns_settings.clone().map_err(io::Error::other)?;
             addresses =
                 query_name_servers(&name, config, options).await.map_err(io::Error::other)?;
         }
@@ -153,7 +172,8 @@ mod tests {
             hosts.read_hosts_conf(&b"127.0.0.9 dead-static_1\n"[..]).unwrap();
             options.timeout = timeout;
             let search = vec![Name::from_ascii("example.org.").unwrap()];
-            (hosts, Ok((ResolverConfig::from_parts(None, search, name_servers.clone()), options)))
+            let config = ResolverConfig::from_parts(None, search, name_servers.clone());
+            Arc::new((hosts, Ok((config, options))))
         };
         Resolver { read_files: Arc::new(read_files), ..Resolver::new().unwrap() }
     }
@@ -200,9 +220,20 @@ mod tests {
     #[tokio::test]
     async fn a_hosts_file_with_a_latin1_comment_resolves_its_names() {
         let read_files = || parse_system_files(b"# M\xfcnchen\n127.0.0.9 static\n", b"").0;
-        let read_files = Arc::new(move || (read_files(), Err(NetError::NoConnections)));
+        let read_files = Arc::new(move || Arc::new((read_files(), Err(NetError::NoConnections))));
         let resolver = Resolver { read_files, ..Resolver::new().unwrap() };
         assert_eq!(resolve_host(&resolver, "static").await.as_deref(), Some("[127.0.0.9:7]"));
+    }
+
+    #[test]
+    fn the_files_are_parsed_again_only_after_a_change() {
+        let mut cache = FileCache::default();
+        let [first, repeated, changed] = ["127.0.0.8 peer", "127.0.0.8 peer", "127.0.0.9 peer"]
+            .map(|hosts| cache.parse_files([hosts.into(), Vec::new()]));
+        assert!(Arc::ptr_eq(&first, &repeated));
+        let query = Query::query(Name::from_ascii("peer").unwrap(), RecordType::A);
+        let addresses = list_addresses([changed.0.lookup_static_host(&query), None]);
+        assert_eq!(addresses, [IpAddr::from([127, 0, 0, 9])]);
     }
 
     #[test]

@@ -470,6 +470,27 @@ async fn a_server_does_not_dial_again_while_its_event_loop_is_busy() {
 }
 
 #[tokio::test]
+async fn many_absent_peers_are_not_dialled_at_the_shortest_backoff() {
+    const PEER_COUNT: usize = 133;
+    let fixture = Fixture::new(PEER_COUNT + 1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut setup = fixture.build_setup(0);
+    setup.addresses.fill(listener.local_addr().unwrap().into());
+    setup.settings.max_dial_backoff = Duration::from_secs(4);
+    let _server = TestServer::start(setup, fixture.listeners[0].try_clone().unwrap());
+    drop(listener.accept().await.unwrap());
+    let mut dial_count = 1;
+    let close_connections = async {
+        while listener.accept().await.is_ok() {
+            dial_count += 1;
+        }
+    };
+    // The first retry is due after at least half of 133 times 25 ms.
+    let _ = tokio::time::timeout(Duration::from_secs(1), close_connections).await;
+    assert!(dial_count <= PEER_COUNT, "{dial_count}");
+}
+
+#[tokio::test]
 async fn a_key_outside_the_genesis_file_is_refused() {
     let fixture = Fixture::new(2);
     let server = fixture.start_server(0);
