@@ -16,4 +16,6 @@ pub mod resume;
 mod share_collector;
 
 pub use machine::*;
-pub use share_collector::ShareCollector;
+pub use share_collector::{
+    CheckScope, InvalidSigners, ShareCheck, ShareCheckResult, ShareCollector,
+};

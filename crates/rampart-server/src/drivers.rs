@@ -46,6 +46,8 @@ pub(crate) struct Drivers {
     wal_writes: Mailbox<WalTask>,
     /// Separate from the API's workers, so that clients cannot delay acknowledgements.
     batch_verifiers: Arc<WorkerPool>,
+    /// Yields to consensus: a slow server gets its coins and certificates from faster peers.
+    share_checkers: Arc<WorkerPool>,
     /// Separate from `proof_relays`, so that past days cannot delay the current one.
     prover: Arc<WorkerPool>,
     idle_prover: Arc<IdleProver>,
@@ -70,6 +72,7 @@ impl Drivers {
             network,
             wal_writes: Mailbox::default(),
             batch_verifiers: WorkerPool::new("batch-verifier", Priority::Low, thread_count)?,
+            share_checkers: WorkerPool::new("share-checker", Priority::Low, thread_count)?,
             prover: WorkerPool::new("prover", Priority::Normal, 1)?,
             idle_prover: IdleProver::new()?,
             proof_relays: WorkerPool::new("proof-relay", Priority::Normal, thread_count)?,
@@ -166,6 +169,7 @@ impl Drivers {
                         self.wal_writes.push(WalTask::WriteAhead(records))
                     }
                     ConsensusOutput::Verify(job) => self.spawn_verification_job(job),
+                    ConsensusOutput::CheckShares(check) => self.spawn_share_check(check),
                     ConsensusOutput::Ledger(request) => {
                         if let LedgerRequest::Execute(commit) = &request {
                             self.handle.publish_commit(commit);
@@ -195,6 +199,13 @@ impl Drivers {
         self.batch_verifiers.spawn_job(move || {
             let result = job.run(&shared.context);
             shared.inboxes.consensus.push(ConsensusInput::Verified(result).into());
+        });
+    }
+
+    fn spawn_share_check(&self, check: Box<rampart_core::ShareCheck>) {
+        let shared = self.handle.0.clone();
+        self.share_checkers.spawn_job(move || {
+            shared.inboxes.consensus.push(ConsensusInput::SharesChecked(check.run().into()).into());
         });
     }
 

@@ -319,6 +319,11 @@ impl MetricWriter<'_> {
             ("follower_entries", "Entries into follower mode", counters.follower_entry_count),
             ("supplied_coins", "Coins that a peer combined", counters.supplied_coin_count),
             (
+                "checked_shares",
+                "Shares that needed a check of their own",
+                counters.checked_share_count,
+            ),
+            (
                 "unverified_batches",
                 "Batches left to other verifiers",
                 counters.unverified_batch_count,

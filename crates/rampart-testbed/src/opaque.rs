@@ -7,10 +7,10 @@ use crate::workload::Shape;
 use rampart_core::Context;
 use rampart_core::ledger::{Application, RegistrationLookup, StoreError};
 use rampart_server::{Extensions, Home, run_server};
-use rampart_types::crypto::{InvalidShares, QuorumError, Verifier};
+use rampart_types::crypto::{InvalidShares, QuorumError, ShareSubject, Verifier};
 use rampart_types::{
     BlsSignature, Day, EVENT_OVERHEAD_BYTES, Event, EventHeader, QuorumSignature, Round,
-    ServerIndex, SignatureShare, Statement, Verdict, Vertex,
+    ServerIndex, ServerSet, SignatureShare, Statement, Verdict, Vertex,
 };
 use std::sync::Arc;
 
@@ -91,6 +91,14 @@ impl Verifier for OpaqueVerifier {
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
         self.0.verify_coin(certifying_round, signature)
+    }
+
+    fn find_invalid_shares(
+        &self,
+        subject: &ShareSubject,
+        shares: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet {
+        self.0.find_invalid_shares(subject, shares)
     }
 
     fn aggregate_shares(

@@ -43,13 +43,16 @@ fn measure_servers(server_count: usize) -> Result<Arc<Federation>, Box<dyn Error
         verifier.aggregate_shares(&statement, &shares)
     });
     print_cost(&label("verify a certificate"), 1, || verifier.verify_quorum(&statement, &quorum));
+    let find_invalid = |subject, shares: &[_]| -> Vec<_> {
+        shares.chunks(16).map(|chunk| verifier.find_invalid_shares(&subject, chunk)).collect()
+    };
     coin_shares[7].1 = shares[0].1;
     print_cost(&label("find 1 invalid coin share"), 1, || {
-        verifier.combine_coin(Round(1), &coin_shares).err().map(InvalidShares::find_all_servers)
+        find_invalid(ShareSubject::Coin(Round(1)), &coin_shares)
     });
     shares.iter_mut().step_by(3).for_each(|share| share.1 = coin_shares[0].1);
     print_cost(&label("find a third of a quorum's shares invalid"), 1, || {
-        verifier.aggregate_shares(&statement, &shares).err().map(InvalidShares::find_all_servers)
+        find_invalid(ShareSubject::Statement(statement), &shares)
     });
     Ok(federation)
 }

@@ -13,8 +13,10 @@ fn collect_coin_shares(test: &TestFederation, indexes: impl IntoIterator<Item = 
     test.collect_shares(indexes, |signer| signer.sign_coin_share(ROUND))
 }
 
-fn find_senders<T: std::fmt::Debug>(result: Result<T, InvalidShares>) -> ServerSet {
-    result.unwrap_err().find_all_servers()
+/// Returns the invalid signers of coin `shares`, whose combination must fail.
+fn find_coin_senders(test: &TestFederation, shares: &Shares) -> ServerSet {
+    assert_eq!(test.verifier.combine_coin(ROUND, shares), Err(InvalidShares));
+    test.verifier.find_invalid_shares(&ShareSubject::Coin(ROUND), shares)
 }
 
 /// Returns a point of order 11: an arbitrary curve point times the curve order over 11^2.
@@ -108,7 +110,7 @@ fn small_order_component_never_changes_the_coin() {
         // The component vanishes if the share's Lagrange coefficient is a multiple of its order.
         let result = test.verifier.combine_coin(ROUND, &shares);
         if result != expected {
-            assert_eq!(find_senders(result), build_set([2 * index as u16]));
+            assert_eq!(find_coin_senders(&test, &shares), build_set([2 * index as u16]));
             rejection_count += 1;
         }
     }
@@ -125,7 +127,7 @@ fn invalid_coin_shares_are_named_exactly() {
         for liars in [3..4, 0..10] {
             let mut shares = valid_shares.clone();
             liars.clone().for_each(|index| shares[usize::from(index)].1 = share);
-            assert_eq!(find_senders(test.verifier.combine_coin(ROUND, &shares)), build_set(liars));
+            assert_eq!(find_coin_senders(&test, &shares), build_set(liars));
         }
     }
 }
@@ -135,7 +137,7 @@ fn swapped_coin_shares_are_named_although_their_sum_is_valid() {
     let test = TestFederation::new(31);
     let mut shares = collect_coin_shares(&test, 0..11);
     (shares[3].1, shares[4].1) = (shares[4].1, shares[3].1);
-    assert_eq!(find_senders(test.verifier.combine_coin(ROUND, &shares)), build_set([3, 4]));
+    assert_eq!(find_coin_senders(&test, &shares), build_set([3, 4]));
 }
 
 #[test]
@@ -143,13 +145,30 @@ fn invalid_certificate_shares_are_named_exactly() {
     let test = TestFederation::new(31);
     let statement = Statement::Checkpoint(build_checkpoint());
     let mut shares = test.collect_shares(5..26, |signer| signer.sign_statement(&statement));
+    let find_senders = |shares: &Shares| {
+        assert_eq!(test.verifier.aggregate_shares(&statement, shares), Err(InvalidShares));
+        test.verifier.find_invalid_shares(&ShareSubject::Statement(statement), shares)
+    };
     add_point(&mut shares[0].1, find_small_order_point());
-    assert_eq!(find_senders(test.verifier.aggregate_shares(&statement, &shares)), build_set([5]));
+    assert_eq!(find_senders(&shares), build_set([5]));
     shares[20].1 = test.signers[25].sign_coin_share(ROUND);
-    assert_eq!(
-        find_senders(test.verifier.aggregate_shares(&statement, &shares)),
-        build_set([5, 25])
-    );
+    assert_eq!(find_senders(&shares), build_set([5, 25]));
+}
+
+#[test]
+fn every_subset_of_invalid_shares_is_named_although_their_errors_cancel() {
+    let test = TestFederation::new(7);
+    let statement = Statement::Checkpoint(build_checkpoint());
+    let valid_shares = test.collect_shares(0..7, |signer| signer.sign_statement(&statement));
+    for mask in (0..1u32 << 7).filter(|mask| mask.count_ones() != 1) {
+        let liars: Vec<u16> = (0..7).filter(|index| mask >> index & 1 == 1).collect();
+        let mut shares = valid_shares.clone();
+        for (liar, next_liar) in liars.iter().zip(liars.iter().cycle().skip(1)) {
+            shares[usize::from(*liar)].1 = valid_shares[usize::from(*next_liar)].1;
+        }
+        let found = test.verifier.find_invalid_shares(&ShareSubject::Statement(statement), &shares);
+        assert_eq!(found, build_set(liars), "{mask:#b}");
+    }
 }
 
 #[test]

@@ -2,10 +2,9 @@
 
 use super::committer::{CoinExchange, Committer};
 use super::{ConsensusCounters, Dag};
-use crate::Context;
 use crate::protocol::{Commit, Payload, WalContents, WalRecord};
+use crate::{Context, InvalidSigners};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_types::crypto::CheckBudget;
 use rampart_types::{
     Batch, BatchHeader, CertifiedState, CommitIndex, CommitRules, Epoch, MAX_SERVER_COUNT,
     ResumeState, Round, ServerIndex, Vertex, VertexId,
@@ -142,9 +141,9 @@ impl CommitReplay {
         let (mut committer, mut coins) = (Committer::new(), CoinExchange::default());
         committer.resume_at(index, gc_round, &resume_state);
         let counters = &mut ConsensusCounters::default();
-        let mut budget = CheckBudget::UNLIMITED;
+        let mut invalid_signers = InvalidSigners::default();
         while let Some(ordered) = committer.pop_commit(&federation, &dag, counters, |round| {
-            coins.find_coin(&self.context, &dag, round, &mut budget)
+            coins.find_coin_blocking(&self.context, &dag, round, &mut invalid_signers)
         }) {
             let batches = ordered.batches.iter().map(|batch| decode_batch(batch.header));
             let Some(batches) = batches.collect::<Option<Vec<_>>>() else { break };

@@ -78,6 +78,8 @@ pub struct ConfigurationSwitch {
     day_certificate: Option<Box<DayCertificate>>,
     evidence: Option<Checkpoint>,
     exclusions: CarriedExclusions,
+    /// The [`ConsensusStatus::invalid_signers`] of the last DAG, as peer indexes.
+    invalid_signers: ServerSet,
     /// The connected peers with their round trips.
     links: BTreeMap<ServerIndex, Option<Duration>>,
     /// Whether the last status is that of a machine, or outdated.
@@ -135,6 +137,7 @@ impl ConfigurationSwitch {
             day_certificate: None,
             evidence: None,
             exclusions: CarriedExclusions::default(),
+            invalid_signers: ServerSet::EMPTY,
             links: BTreeMap::new(),
             needs_idle_status: !is_first_dag,
             is_writing: false,
@@ -164,7 +167,9 @@ impl ConfigurationSwitch {
             },
             ConsensusInput::Submit(events) => self.submitted_bytes += count_bytes(events),
             ConsensusInput::WriteCompleted => self.is_writing = false,
-            ConsensusInput::Verified(_) => self.verification_job_count -= 1,
+            ConsensusInput::Verified(_) | ConsensusInput::SharesChecked(_) => {
+                self.verification_job_count -= 1
+            }
             ConsensusInput::Ledger(report) => self.record_report(now, report),
             _ => {}
         }
@@ -211,6 +216,7 @@ impl ConfigurationSwitch {
         let (has_confirmed_disk, is_incomplete) = match statuses.last() {
             Some(ConsensusOutput::Status(it)) => {
                 self.exclusions = CarriedExclusions::new(&it, &dag.peers);
+                self.invalid_signers = dag.peers.map_to_peers(it.invalid_signers);
                 (it.has_confirmed_disk, it.is_recovering)
             }
             _ => (false, true),
@@ -301,6 +307,8 @@ impl ConfigurationSwitch {
         for (peer, round_trip) in &self.links {
             dag.replay_link(now, *peer, *round_trip);
         }
+        let signers = self.invalid_signers.iter().filter_map(|peer| dag.peers.find_member(peer));
+        dag.machine.handle_input(now, ConsensusInput::InvalidSigners(Box::new(signers.collect())));
         let day_certificate = LedgerReport::DayCertificate(self.day_certificate.clone());
         for report in self.evidence.map(LedgerReport::Evidence).into_iter().chain([day_certificate])
         {
@@ -321,7 +329,9 @@ impl ConfigurationSwitch {
                     write.envelopes.iter_mut().for_each(|it| dag.address_envelope(it, number));
                 }
                 ConsensusOutput::WriteAhead(_) => self.has_records_written_ahead = true,
-                ConsensusOutput::Verify(_) => self.verification_job_count += 1,
+                ConsensusOutput::Verify(_) | ConsensusOutput::CheckShares(_) => {
+                    self.verification_job_count += 1
+                }
                 ConsensusOutput::Status(status) => {
                     status.banned_peers = dag.peers.map_to_peers(status.banned_peers);
                     self.complete_status(status);

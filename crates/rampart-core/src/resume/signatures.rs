@@ -3,9 +3,8 @@
 use super::exports::Exports;
 use super::files::{Files, Plan, PlanSignature, SignerDisk};
 use super::participant::Participant;
-use crate::{Context, ShareCollector};
+use crate::{Context, InvalidSigners, ShareCollector};
 use anyhow::{Context as _, Result};
-use rampart_types::crypto::CheckBudget;
 use rampart_types::{Checkpoint, QuorumSignature, ServerIndex, ServerSet, Statement};
 
 /// The signatures of a plan that has a quorum.
@@ -23,13 +22,13 @@ impl PlanQuorum {
         let checkpoint = plan.get_signed_checkpoint();
         let (mut shares, intact_signers) = read_signatures(files, checkpoint);
         let signers = shares.get_senders();
-        let (statement, mut budget) = (Statement::Checkpoint(checkpoint), CheckBudget::UNLIMITED);
+        let statement = Statement::Checkpoint(checkpoint);
         let quorum = context.federation.committee.get_quorum();
         if !participant.can_replay() && signers.len() >= quorum {
             return Ok(Self { signature: None, signers, intact_signers });
         }
         let signature = shares
-            .try_aggregate(context, &statement, &mut ServerSet::default(), &mut budget)
+            .try_aggregate(context, &statement, InvalidSigners::default())
             .or_else(|| Exports::read(files, context).find_quorum(checkpoint))
             .with_context(|| {
                 format!("a quorum is {quorum} servers, but only servers {signers:?} have signed the plan")

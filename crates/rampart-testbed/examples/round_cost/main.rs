@@ -93,6 +93,7 @@ impl Server<'_> {
                     let result = measure_cpu_time(&mut self.costs.jobs, || job.run(self.context));
                     self.inputs.push(ConsensusInput::Verified(result));
                 }
+                ConsensusOutput::CheckShares(_) => unreachable!("all shares are valid"),
                 ConsensusOutput::Ledger(request) => self.handle_ledger_request(request),
                 ConsensusOutput::Status(status) => assert!(status.banned_peers.is_empty()),
             }

@@ -2,10 +2,12 @@
 
 use super::checker::Violation;
 use super::keyring::SimulatedKeyring;
+use super::model_crypto::take_failed_check_count;
 use super::network::{draw_exponential, draw_uniform};
 use super::processor::{Processor, Work};
 use super::read_limits::ReadLimits;
 use super::server::{Clock, MachineKind, MachineThread, Process, ProcessView};
+use super::simulation::WorkerJob;
 use super::simulation::{Action, Task};
 use super::{CrashKind, NetworkModel, PlantedBug, Simulation};
 use crate::byzantine::{LiarPlan, LyingConsensus, LyingLedger};
@@ -19,7 +21,7 @@ use rampart_core::ledger::{
 };
 use rampart_core::link::UplinkScheduler;
 use rampart_core::protocol::{Exclusion, LedgerReport, LedgerRequest, PendingWrite, WalRecord};
-use rampart_core::{Context, Timestamp};
+use rampart_core::{Context, ShareCheck, Timestamp};
 use rampart_storage::{AccountFile, OpenError, Storage, open_storage};
 use rampart_types::{Digest, Parameters, ServerIndex, ServerSet};
 use rand::RngExt;
@@ -333,15 +335,19 @@ impl Simulation {
         process.outstanding_job_count += 1;
         let idle_duration = process.processor.start_verification(now, duration);
         let time = now + duration + self.draw_operation_duration(server);
+        let job = WorkerJob::Payloads(job);
         self.schedule_task(server, time, Task::Verify { job, idle_duration });
     }
 
-    fn run_verification(
-        &mut self,
-        server: ServerIndex,
-        job: VerificationJob,
-        idle_duration: Duration,
-    ) {
+    fn start_share_check(&mut self, server: ServerIndex, check: Box<ShareCheck>) {
+        let (now, process) = (self.get_time(), self.get_process(server));
+        process.outstanding_job_count += 1;
+        let idle_duration = process.processor.start_share_check(now, check.get_share_count());
+        let job = WorkerJob::Shares(check);
+        self.schedule_operation(server, Task::Verify { job, idle_duration });
+    }
+
+    fn run_verification(&mut self, server: ServerIndex, job: WorkerJob, idle_duration: Duration) {
         let now = self.get_time();
         let process = self.get_process(server);
         let remaining = idle_duration.saturating_sub(process.processor.compute_idle_duration(now));
@@ -351,20 +357,25 @@ impl Simulation {
         }
         process.outstanding_job_count -= 1;
         let context = &self.servers[server.as_usize()].context;
-        let result = match &mut self.shared_data {
-            Some(shared_data) => shared_data.run_verification(job, context),
-            None => job.run(context),
+        let input = match (job, &mut self.shared_data) {
+            (WorkerJob::Payloads(job), Some(shared_data)) => {
+                ConsensusInput::Verified(shared_data.run_verification(job, context))
+            }
+            (WorkerJob::Payloads(job), None) => ConsensusInput::Verified(job.run(context)),
+            (WorkerJob::Shares(check), _) => ConsensusInput::SharesChecked(check.run().into()),
         };
-        self.push_consensus_input(server, ConsensusInput::Verified(result));
+        self.push_consensus_input(server, input);
     }
 
     fn poll_consensus(&mut self, server: ServerIndex) -> Result<(), Violation> {
         let now = self.get_time();
         let vertex_duration = self.servers[server.as_usize()].vertex_duration;
         let process = self.get_process(server);
+        take_failed_check_count();
         let (outputs, deadline) = process.poll_consensus(now, vertex_duration);
         let deadline = process.clock.to_simulated_time(deadline);
         self.add_work(server, Work::Poll);
+        self.add_work(server, Work::Pairings { check_count: take_failed_check_count() });
         self.schedule_poll(server, MachineKind::Consensus, deadline.max(now) + POLL_DURATION);
         for output in outputs {
             match output {
@@ -376,6 +387,7 @@ impl Simulation {
                     self.schedule_operation(server, Task::WriteAhead);
                 }
                 ConsensusOutput::Verify(job) => self.start_verification(server, job),
+                ConsensusOutput::CheckShares(check) => self.start_share_check(server, check),
                 ConsensusOutput::Ledger(request) => {
                     tracing::trace!(?request);
                     if let LedgerRequest::CatchUp(certificate) = &request {

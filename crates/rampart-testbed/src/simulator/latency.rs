@@ -46,7 +46,9 @@ pub struct LatencyReport {
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
-const COUNTERS: [(&str, CounterReader); 18] = [
+const COUNTERS: [(&str, CounterReader); 20] = [
+    ("follower_entry_count", |counters| counters.follower_entry_count),
+    ("checked_share_count", |counters| counters.checked_share_count),
     ("supplied_coin_count", |counters| counters.supplied_coin_count),
     ("proposed_vertex_count", |counters| counters.proposed_vertex_count),
     ("proposed_vertex_bytes", |counters| counters.proposed_vertex_bytes),

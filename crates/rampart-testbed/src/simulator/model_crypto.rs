@@ -3,12 +3,30 @@
 //! The verifier holds the secret, and liars get only their own [`Signer`], so they can neither
 //! forge a signature nor learn a coin without `f + 1` valid shares.
 
-use rampart_types::crypto::{InvalidShares, QuorumError, QuorumVerifier, Signer, Verifier};
+use rampart_types::crypto::{
+    InvalidShares, QuorumError, QuorumVerifier, ShareSubject, Signer, Verifier,
+};
 use rampart_types::{
     AccountKey, BlsPublicKey, BlsSignature, Committee, Digest, Event, Federation, QuorumSignature,
     Round, ServerIndex, ServerSet, Signature, SignatureShare, Statement, Vertex,
 };
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
+
+thread_local! {
+    /// A simulation runs on one thread.
+    static FAILED_CHECK_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Returns the number of pairing checks that have failed since the last call, except in share checks.
+pub fn take_failed_check_count() -> usize {
+    FAILED_CHECK_COUNT.take()
+}
+
+/// Counts a pairing check unless it `is_valid`, and returns that value.
+fn count_failure(is_valid: bool) -> bool {
+    FAILED_CHECK_COUNT.set(FAILED_CHECK_COUNT.get() + usize::from(!is_valid));
+    is_valid
+}
 
 #[derive(Clone, Copy)]
 enum Domain {
@@ -113,18 +131,22 @@ impl ModelKeys {
     }
 }
 
-/// Returns the signers of `shares`, or the lowest invalid one: the contract promises only a
-/// non-empty subset, so callers must repeat.
+fn find_invalid_signers(tag: &[u8; 32], shares: &[(ServerIndex, SignatureShare)]) -> ServerSet {
+    let invalid_shares =
+        shares.iter().filter(|(signer, share)| share.0 != bind_signer(tag, *signer));
+    invalid_shares.map(|(signer, _)| *signer).collect()
+}
+
+/// Returns the signers of `shares` if all are valid.
 fn check_shares(
     tag: &[u8; 32],
     shares: &[(ServerIndex, SignatureShare)],
 ) -> Result<ServerSet, InvalidShares> {
     let signers: ServerSet = shares.iter().map(|(signer, _)| *signer).collect();
     assert_eq!(signers.len(), shares.len(), "shares must come from distinct servers");
-    match shares.iter().find(|(signer, share)| share.0 != bind_signer(tag, *signer)) {
-        Some((signer, _)) => Err(InvalidShares::from_servers(ServerSet::from_iter([*signer]))),
-        None => Ok(signers),
-    }
+    count_failure(find_invalid_signers(tag, shares).is_empty())
+        .then_some(signers)
+        .ok_or(InvalidShares)
 }
 
 impl Signer for ModelSigner {
@@ -154,7 +176,7 @@ impl QuorumVerifier for ModelKeys {
         )?;
         let tag = self.compute_suffixed_tag(statement, &self.compute_keys_suffix(certificate_keys));
         let is_valid = quorum.signature == self.compute_aggregate(&tag, &quorum.signers);
-        is_valid.then_some(()).ok_or(QuorumError::InvalidSignature)
+        count_failure(is_valid).then_some(()).ok_or(QuorumError::InvalidSignature)
     }
 }
 
@@ -191,7 +213,7 @@ impl Verifier for ModelKeys {
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
         let tag = self.compute_tag(Domain::Coin, &certifying_round.0.to_le_bytes());
-        *signature == self.compute_aggregate(&tag, &[])
+        count_failure(*signature == self.compute_aggregate(&tag, &[]))
     }
 
     fn aggregate_shares(
@@ -204,6 +226,18 @@ impl Verifier for ModelKeys {
         let tag = self.compute_statement_tag(statement);
         let signers = check_shares(&tag, shares)?.to_bitmap(committee.get_size());
         Ok(QuorumSignature { signature: self.compute_aggregate(&tag, &signers), signers })
+    }
+
+    fn find_invalid_shares(
+        &self,
+        subject: &ShareSubject,
+        shares: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet {
+        let tag = match subject {
+            ShareSubject::Coin(round) => self.compute_tag(Domain::Coin, &round.0.to_le_bytes()),
+            ShareSubject::Statement(statement) => self.compute_statement_tag(statement),
+        };
+        find_invalid_signers(&tag, shares)
     }
 
     fn verify_quorum(

@@ -21,6 +21,8 @@ pub enum Work<'a> {
     Admission,
     /// Executing entries, or storing them.
     Entries { entry_count: usize },
+    /// Pairing checks beyond those of a round without invalid shares.
+    Pairings { check_count: usize },
 }
 
 impl Work<'_> {
@@ -37,6 +39,7 @@ impl Work<'_> {
             Self::GroupCommit => 2_000_000,
             Self::Admission => 15_000,
             Self::Entries { entry_count } => 1_500 * entry_count,
+            Self::Pairings { check_count } => 900_000 * check_count,
         };
         Duration::from_nanos(nanoseconds as u64)
     }
@@ -51,6 +54,8 @@ pub struct Processor {
     /// The time of all work so far, without verification.
     work_duration: Duration,
     verification_duration: Duration,
+    /// The value of [`Self::compute_idle_duration`] at which the last check of shares completes.
+    share_checks_end: Duration,
     /// The part of the used duration that consensus has been told of.
     reported_duration: Duration,
 }
@@ -78,6 +83,15 @@ impl Processor {
     pub fn start_verification(&mut self, now: Duration, duration: Duration) -> Duration {
         self.verification_duration += duration;
         self.compute_idle_duration(now) + duration
+    }
+
+    /// Like [`Self::start_verification`], for a check of `share_count` shares that follows all earlier ones.
+    pub fn start_share_check(&mut self, now: Duration, share_count: usize) -> Duration {
+        let work = Work::Pairings { check_count: share_count };
+        let duration = work.compute_duration().mul_f64(self.cost_factor);
+        self.share_checks_end =
+            self.start_verification(now, duration).max(self.share_checks_end + duration);
+        self.share_checks_end
     }
 
     /// Returns the simulated time up to `now` that work has left to verification.

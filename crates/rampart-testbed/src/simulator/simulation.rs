@@ -22,6 +22,12 @@ use std::time::Duration;
 /// Timeouts are in simulated time, so they cannot end such a run.
 const MAX_SIMULTANEOUS_ACTION_COUNT: u64 = 20_000;
 
+/// A job that consensus gives to a worker thread.
+pub enum WorkerJob {
+    Payloads(VerificationJob),
+    Shares(Box<rampart_core::ShareCheck>),
+}
+
 /// Work of one process that takes time.
 pub enum Task {
     Poll(MachineKind),
@@ -37,7 +43,7 @@ pub enum Task {
     Release(Vec<Envelope>),
     /// Completes once the processor has been idle for `idle_duration` in all.
     Verify {
-        job: VerificationJob,
+        job: WorkerJob,
         idle_duration: Duration,
     },
     RunLedgerJob(Box<LedgerJob>),

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use rampart_core::consensus::Admission;
-use rampart_core::protocol::ConsensusMessage::{Batch, Recall};
+use rampart_core::protocol::ConsensusMessage::{Batch, CheckpointShare, Recall};
 use rampart_core::protocol::Message;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
@@ -145,6 +145,35 @@ fn followers_vote_within_1_5_seconds_once_only_they_are_missing_from_a_quorum() 
         simulation.run_for(Duration::from_millis(1500))?;
         assert!(find_followers(&simulation).is_empty(), "stops_voting is {stops_voting}");
     }
+    Ok(())
+}
+
+/// Rounds and acknowledgements continue. A recall after two commit timeouts would take 2.8 s.
+#[test]
+fn followers_vote_within_2_seconds_once_f_servers_withhold_their_checkpoint_shares() -> TestResult {
+    let mut scenario = create_scenario(7);
+    scenario.consensus_config.set_round_interval(Duration::from_millis(200));
+    scenario.consensus_config.max_round_interval = Duration::from_millis(200);
+    let mut simulation = start_with_followers(scenario, 1)?;
+    let rules = [(build_set(5..7), build_set(0..7)), (build_set(0..7), build_set(5..7))];
+    for (senders, recipients) in rules {
+        let rule = LinkRule::new(senders, recipients, LinkEffect::Drop(1.0));
+        simulation.add_rule(
+            rule.with_selector(|it| matches!(it, Message::Consensus(CheckpointShare { .. }))),
+        );
+    }
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(find_followers(&simulation).is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_server_whose_share_every_certificate_needs_stays_a_voter() -> TestResult {
+    let mut simulation = Simulation::new(create_liar_scenario(7, &[Behaviour::BadShares]))?;
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.set_cpu_shortage(build_set([0]), true);
+    simulation.run_for(Duration::from_secs(10))?;
+    assert_eq!(get_view(&simulation, 0).consensus.counters.follower_entry_count, 0);
     Ok(())
 }
 

@@ -121,6 +121,18 @@ fn commits_take_under_5_seconds_while_flooders_leave_f_servers_without_their_bat
     }
 }
 
+/// A search takes the slow servers as long as it takes one of 400 with a third of the CPU speed. With
+/// the searches on the consensus thread, the p99 is 10 s and 23% are refused.
+#[test]
+fn commits_take_under_5_seconds_beside_invalid_shares_and_slow_servers_that_every_certificate_needs()
+ {
+    assert_latency(
+        "--servers 64 --uplink-mbit 30 --rate 500 --max-round-interval-ms 400 --warm-up-seconds 5 --seconds 6 \
+         --cpu-percent 16 --slow-server-count 2 --slow-server-cpu-percent 4 --behaviour bad-shares --onset-round 26",
+        0,
+    );
+}
+
 /// Every quorum needs the slow server, which keeps up with the honest load alone.
 #[test]
 #[should_panic(expected = "known issue K24")]

@@ -12,12 +12,12 @@ use rampart_core::ledger::{AccountRules, CertifiedBlock, DayRecordKey, LedgerSto
 use rampart_storage::audit::{Audit, AuditReport};
 use rampart_storage::{AccountFile, Disk, DiskFile, open_log_read_only};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::crypto::{InvalidShares, QuorumError, Verifier};
+use rampart_types::crypto::{InvalidShares, QuorumError, ShareSubject, Verifier};
 use rampart_types::day_proof::{DayProver, compute_first_seed};
 use rampart_types::{
     BlsSignature, CertifiedState, Checkpoint, CommitCertificate, Day, DayCertificate, DayEnd,
     Entry, EntryContent, Epoch, Event, Federation, Position, QuorumSignature, ResumeState, Round,
-    ServerIndex, SignatureShare, Statement, Vertex, encode, merkle::MerkleFrontier,
+    ServerIndex, ServerSet, SignatureShare, Statement, Vertex, encode, merkle::MerkleFrontier,
 };
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -246,6 +246,14 @@ impl Verifier for SignerCountVerifier {
 
     fn verify_coin(&self, _: Round, _: &BlsSignature) -> bool {
         unreachable!("the log has no coin signatures")
+    }
+
+    fn find_invalid_shares(
+        &self,
+        _: &ShareSubject,
+        _: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet {
+        unreachable!("the log has no shares")
     }
 
     fn aggregate_shares(

@@ -1,10 +1,10 @@
 //! A [`Verifier`] whose commit certificates follow a chain of configurations (M10).
 
 use super::{CertificateError, ConfigurationChain};
-use crate::crypto::{InvalidShares, QuorumError, QuorumVerifier, Verifier};
+use crate::crypto::{InvalidShares, QuorumError, QuorumVerifier, ShareSubject, Verifier};
 use crate::{
     BlsPublicKey, BlsSignature, CommitCertificate, Event, QuorumSignature, Round, ServerIndex,
-    SignatureShare, Statement, Vertex,
+    ServerSet, SignatureShare, Statement, Vertex,
 };
 use std::sync::Arc;
 
@@ -68,6 +68,14 @@ impl Verifier for ChainVerifier {
 
     fn verify_coin(&self, round: Round, signature: &BlsSignature) -> bool {
         self.inner.verify_coin(round, signature)
+    }
+
+    fn find_invalid_shares(
+        &self,
+        subject: &ShareSubject,
+        shares: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet {
+        self.inner.find_invalid_shares(subject, shares)
     }
 
     fn aggregate_shares(

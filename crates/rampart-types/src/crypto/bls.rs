@@ -1,17 +1,18 @@
 //! BLS12-381 with signatures in G1, in the IETF proof-of-possession ciphersuite.
 
 use super::InvalidShares;
-use crate::{
-    BlsPublicKey, BlsSignature, COMPRESSED_SHARE_BYTES, ServerIndex, ServerSet, SignatureShare,
-};
+use crate::{BlsPublicKey, BlsSignature, COMPRESSED_SHARE_BYTES, ServerIndex, SignatureShare};
 use blst::{
     BLST_ERROR,
     min_sig::{PublicKey, SecretKey, Signature},
 };
+use std::sync::LazyLock;
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// The bit in the first byte of a compressed point.
 const COMPRESSION_FLAG: u8 = 0x80;
+/// The bit in that byte which selects between a point and its negation.
+const SIGN_FLAG: u8 = 0x20;
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 pub(super) fn derive_public_key(key: &SecretKey) -> BlsPublicKey {
@@ -69,32 +70,31 @@ pub(super) fn verify_share(share: &SignatureShare, message: &[u8], key: &BlsPubl
         .is_ok_and(|point| verify_compressed(&BlsSignature(point.compress()), message, key))
 }
 
-/// Decodes compressed or uncompressed `shares`, checking only that each is on the curve.
+/// Returns the negated hash of `message` in G1, and the generator of G2.
+pub(super) fn hash_to_negated_point(message: &[u8]) -> (Signature, PublicKey) {
+    // The safe interface of `blst` has both only as results of the secret key 1.
+    static UNIT_KEY: LazyLock<(SecretKey, PublicKey)> = LazyLock::new(|| {
+        let bytes: [u8; 32] = std::array::from_fn(|index| u8::from(index == 31));
+        let key = SecretKey::from_bytes(&bytes).expect("1 is a valid scalar");
+        let generator = key.sk_to_pk();
+        (key, generator)
+    });
+    let mut bytes = sign_compressed(&UNIT_KEY.0, message).0;
+    bytes[0] ^= SIGN_FLAG;
+    (Signature::uncompress(&bytes).expect("a negated point is on the curve"), UNIT_KEY.1)
+}
+
+/// Decodes a compressed or uncompressed `share`, checking only that it is on the curve.
+pub(super) fn decode_share(share: &SignatureShare) -> Result<Signature, InvalidShares> {
+    let result = match share.0[0] & COMPRESSION_FLAG {
+        0 => Signature::deserialize(&share.0),
+        _ => Signature::uncompress(&share.0[..COMPRESSED_SHARE_BYTES]),
+    };
+    result.map_err(|_| InvalidShares)
+}
+
 pub(super) fn decode_shares(
     shares: &[(ServerIndex, SignatureShare)],
 ) -> Result<Vec<Signature>, InvalidShares> {
-    decode_each(shares, |_, share| match share.0[0] & COMPRESSION_FLAG {
-        0 => Signature::deserialize(&share.0),
-        _ => Signature::uncompress(&share.0[..COMPRESSED_SHARE_BYTES]),
-    })
-}
-
-/// Decodes one point for each share, or names every server for which `decode` fails.
-pub(super) fn decode_each<T>(
-    shares: &[(ServerIndex, SignatureShare)],
-    decode: impl Fn(ServerIndex, &SignatureShare) -> Result<T, BLST_ERROR>,
-) -> Result<Vec<T>, InvalidShares> {
-    let mut invalid_servers = ServerSet::EMPTY;
-    let mut points = Vec::with_capacity(shares.len());
-    for (server, share) in shares {
-        match decode(*server, share) {
-            Ok(point) => points.push(point),
-            Err(_) => _ = invalid_servers.insert(*server),
-        }
-    }
-    if invalid_servers.is_empty() {
-        Ok(points)
-    } else {
-        Err(InvalidShares::from_servers(invalid_servers))
-    }
+    shares.iter().map(|(_, share)| decode_share(share)).collect()
 }

@@ -1,109 +1,99 @@
-//! Searches the invalid shares of a failed combination, a few pairing checks at a time.
+//! Finds the invalid ones among BLS shares of one message; see `journal/invalid-shares.md`.
 //!
-//! The shares of `f` servers among `q` take about `n` checks of 1 ms each. A state machine that ran
-//! them in one poll would delay every quorum that needs it; see `journal/invalid-shares.md`.
+//! The *error* of a share is `e(share, g) / e(H(message), key)`, which is 1 exactly if it is valid. The
+//! error of a sum is the product of the errors, so one pairing check decides both halves of a range.
+//! `n` shares therefore take at most `n` checks, and `log2(n) + 1` if one is invalid.
 
-use super::{bls::verify_signature, search::IndexSearch};
-use crate::{ServerIndex, ServerSet};
-use blst::MultiPoint;
+use super::bls::hash_to_negated_point;
+use crate::{Digest, Round, ServerIndex, ServerSet, Statement};
 use blst::min_sig::{PublicKey, Signature};
+use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 use std::ops::Range;
 
-/// The number of pairing checks that invalid shares or signatures may still cause.
-#[derive(Debug)]
-pub struct CheckBudget(usize);
+/// The size of the pseudorandom factor of each share, which keeps colluding servers' errors from cancelling.
+const WEIGHT_BYTES: usize = 8;
 
-impl CheckBudget {
-    /// The budget of one component in one poll: about 8 ms.
-    pub const POLL: Self = Self(8);
-    /// For callers that need the result at once.
-    pub const UNLIMITED: Self = Self(usize::MAX);
-
-    /// Returns whether no check is left.
-    pub fn is_exhausted(&self) -> bool {
-        self.0 == 0
-    }
-
-    /// Counts one check.
-    pub fn charge_check(&mut self) {
-        self.0 = self.0.saturating_sub(1);
-    }
+/// What a set of shares signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShareSubject {
+    /// The coin of this certifying round.
+    Coin(Round),
+    Statement(Statement),
 }
 
-/// A failed combination of shares, and the search for the invalid ones.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+/// A failed combination of shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("at least one signature share is invalid")]
-pub struct InvalidShares {
-    /// The servers that have been found so far.
-    servers: Box<ServerSet>,
-    search: Option<Box<ShareSearch>>,
-}
+pub struct InvalidShares;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct ShareSearch {
-    message: Vec<u8>,
-    senders: Vec<ServerIndex>,
+/// Shares and their keys, each multiplied by its weight.
+struct WeightedShares {
     signatures: Vec<Signature>,
     keys: Vec<PublicKey>,
-    indexes: IndexSearch,
-    /// Whether `indexes` checks each share on its own.
-    is_individual: bool,
+    negated_message: blst_p1_affine,
+    generator: blst_p2_affine,
 }
 
-impl InvalidShares {
-    /// Returns the complete search that has found `servers`.
-    pub fn from_servers(servers: ServerSet) -> Self {
-        Self { servers: servers.into(), search: None }
+impl WeightedShares {
+    fn compute_error(&self, range: Range<usize>) -> blst_fp12 {
+        let signature = self.signatures[range.clone()].add().to_signature();
+        let key = self.keys[range].add().to_public_key();
+        let (g2_points, g1_points) =
+            ([self.generator, key.into()], [signature.into(), self.negated_message]);
+        blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp()
     }
 
-    /// Returns the search among the `signatures` of `senders`, none of which has been checked.
-    pub(super) fn start_search(
-        message: Vec<u8>,
-        senders: Vec<ServerIndex>,
-        signatures: Vec<Signature>,
-        keys: Vec<PublicKey>,
-    ) -> Self {
-        let indexes = IndexSearch::new(0..senders.len(), 2);
-        let search =
-            ShareSearch { message, senders, signatures, keys, indexes, is_individual: false };
-        Self { servers: Box::default(), search: Some(search.into()) }
-    }
-
-    /// Returns whether the search has ended. It has then found at least one server.
-    pub fn is_complete(&self) -> bool {
-        self.search.is_none()
-    }
-
-    /// Continues the search within `budget`, and returns all servers that it has found so far.
-    pub fn find_servers(&mut self, budget: &mut CheckBudget) -> ServerSet {
-        while let Some(search) = self.search.as_deref_mut().filter(|_| !budget.is_exhausted()) {
-            budget.charge_check();
-            let ShareSearch { message, senders, signatures, keys, indexes, is_individual } = search;
-            let invalid_index = indexes.check_next_range(|range: Range<usize>| {
-                let signature = signatures[range.clone()].add().to_signature();
-                verify_signature(&signature, message, &keys[range].add().to_public_key())
-            });
-            *self.servers |= invalid_index.map(|index| senders[index]).into_iter().collect();
-            if !indexes.is_complete() {
-                continue;
-            }
-            if self.servers.is_empty() && !std::mem::replace(is_individual, true) {
-                // Colluding servers can choose errors that cancel in the sums.
-                *indexes = IndexSearch::new(0..senders.len(), usize::MAX);
-                continue;
-            }
-            if self.servers.is_empty() {
-                // The keys themselves are inconsistent, which `verify_genesis_keys` reports.
-                *self.servers = senders.iter().copied().collect();
-            }
-            self.search = None;
+    /// Appends the indexes of the valid shares in `range`, whose error is `dividend / divisor`.
+    fn collect_valid_indexes(
+        &self,
+        range: Range<usize>,
+        (dividend, divisor): (blst_fp12, blst_fp12),
+        indexes: &mut Vec<usize>,
+    ) {
+        if dividend == divisor {
+            indexes.extend(range);
+        } else if range.len() > 1 {
+            let middle = range.start.midpoint(range.end);
+            let error = self.compute_error(range.start..middle);
+            self.collect_valid_indexes(range.start..middle, (error, blst_fp12::default()), indexes);
+            self.collect_valid_indexes(middle..range.end, (dividend, divisor * error), indexes);
         }
-        *self.servers
     }
+}
 
-    /// Completes the search, and returns a non-empty set of servers whose shares are invalid.
-    pub fn find_all_servers(mut self) -> ServerSet {
-        let mut budget = CheckBudget::UNLIMITED;
-        self.find_servers(&mut budget)
+/// Returns the servers whose signature in `shares` signs `message` under their key.
+pub(super) fn find_valid_signers(
+    message: &[u8],
+    mut shares: Vec<(ServerIndex, Signature, PublicKey)>,
+) -> ServerSet {
+    // A weight could cancel a component outside the subgroup, and the Miller loop excludes the identity.
+    shares.retain(|(_, signature, key)| {
+        signature.validate(true).is_ok() && *key != PublicKey::default()
+    });
+    if shares.is_empty() {
+        return ServerSet::EMPTY;
     }
+    let encodings = shares.iter().flat_map(|(signer, signature, _)| {
+        signer.0.to_le_bytes().into_iter().chain(signature.compress())
+    });
+    let seed = Digest::compute_sha256(&[&encodings.collect::<Vec<_>>(), message]);
+    let multiply_share = |(signer, signature, key): &(ServerIndex, Signature, PublicKey)| {
+        let mut weight = Digest::compute_sha256(&[&seed.0, &signer.0.to_le_bytes()]).0;
+        weight[0] |= 1;
+        let (weight, bit_count) = (&weight[..WEIGHT_BYTES], 8 * WEIGHT_BYTES);
+        let signature = [*signature].mult(weight, bit_count).to_signature();
+        (signature, [*key].mult(weight, bit_count).to_public_key())
+    };
+    let (signatures, keys) = shares.iter().map(multiply_share).unzip();
+    let (negated_message, generator) = hash_to_negated_point(message);
+    let weighted = WeightedShares {
+        signatures,
+        keys,
+        negated_message: negated_message.into(),
+        generator: generator.into(),
+    };
+    let (range, mut indexes) = (0..shares.len(), Vec::new());
+    let error = (weighted.compute_error(range.clone()), blst_fp12::default());
+    weighted.collect_valid_indexes(range, error, &mut indexes);
+    indexes.into_iter().map(|index| shares[index].0).collect()
 }

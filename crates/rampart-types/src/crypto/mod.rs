@@ -24,7 +24,7 @@ pub use account::AccountSigner;
 pub use dealer::deal_federation;
 pub use ed25519::{BackendName, SignatureBackend, UnsupportedBackend, is_strong_key};
 pub use genesis_keys::{GenesisKeyError, verify_genesis_keys};
-pub use invalid_shares::{CheckBudget, InvalidShares};
+pub use invalid_shares::{InvalidShares, ShareSubject};
 pub use secrets::{OperatorSecrets, SECRETS_VERSION, ServerSecrets};
 pub use signer::{MembershipError, ServerSigner};
 pub use verifier::FederationVerifier;
@@ -57,7 +57,6 @@ pub trait Verifier: QuorumVerifier {
     fn find_invalid_events(&self, events: &[&Event]) -> Vec<usize>;
 
     /// Combines exactly `f + 1` unchecked shares of distinct servers and verifies the result.
-    /// On failure, returns the search for servers whose shares are invalid.
     fn combine_coin(
         &self,
         certifying_round: Round,
@@ -68,12 +67,19 @@ pub trait Verifier: QuorumVerifier {
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool;
 
     /// Aggregates at least `q` unchecked shares of distinct servers and verifies the result.
-    /// On failure, returns the search for servers whose shares are invalid.
     fn aggregate_shares(
         &self,
         statement: &Statement,
         shares: &[(ServerIndex, SignatureShare)],
     ) -> Result<QuorumSignature, InvalidShares>;
+
+    /// Returns exactly the servers whose share is invalid. `shares` must be of distinct servers, and
+    /// take at most one pairing check each.
+    fn find_invalid_shares(
+        &self,
+        subject: &ShareSubject,
+        shares: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet;
 
     /// Checks that a quorum signed `statement`.
     fn verify_quorum(

@@ -1,8 +1,9 @@
 //! The production [`Verifier`].
 
 use super::{
-    GenesisKeyError, InvalidShares, QuorumError, QuorumVerifier, Verifier, bls,
+    GenesisKeyError, InvalidShares, QuorumError, QuorumVerifier, ShareSubject, Verifier, bls,
     ed25519::{SignatureBackend, SignedMessage, find_invalid_signatures, is_strong_key},
+    invalid_shares::find_valid_signers,
     lagrange::interpolate_signature,
     messages::{VERTEX_TAG, build_coin_message, build_digest_message},
 };
@@ -81,6 +82,11 @@ impl FederationVerifier {
         }
     }
 
+    fn build_coin_message(&self, certifying_round: Round) -> Vec<u8> {
+        let epoch = self.federation.get_signed_epoch();
+        build_coin_message(&self.federation.id, epoch, certifying_round)
+    }
+
     /// Subtracts the at most `f` other servers' keys from the total, which halves the additions.
     fn sum_quorum_keys(&self, signers: ServerSet) -> PublicKey {
         let absent_keys = self.select_certificate_keys((self.federation.members - signers).iter());
@@ -155,26 +161,15 @@ impl Verifier for FederationVerifier {
             self.collect_senders(shares, self.federation.committee.get_weak_quorum());
         let signatures = bls::decode_shares(shares)?;
         let signature = interpolate_signature(&senders, &signatures);
-        let message = build_coin_message(
-            &self.federation.id,
-            self.federation.get_signed_epoch(),
-            certifying_round,
-        );
+        let message = self.build_coin_message(certifying_round);
         if bls::verify_signature(&signature, &message, &self.coin_public_key) {
             return Ok(BlsSignature(signature.compress()));
         }
-        let keys = bls::decode_each(shares, |sender, _| {
-            PublicKey::uncompress(&self.federation.coin_keys.member_keys[sender.as_usize()].0)
-        })?;
-        Err(InvalidShares::start_search(message, senders, signatures, keys))
+        Err(InvalidShares)
     }
 
     fn verify_coin(&self, certifying_round: Round, signature: &BlsSignature) -> bool {
-        let message = build_coin_message(
-            &self.federation.id,
-            self.federation.get_signed_epoch(),
-            certifying_round,
-        );
+        let message = self.build_coin_message(certifying_round);
         // The coin is a hash of the encoding, so only the canonical one is valid.
         Signature::uncompress(&signature.0).is_ok_and(|point| {
             point.compress() == signature.0
@@ -188,7 +183,7 @@ impl Verifier for FederationVerifier {
         shares: &[(ServerIndex, SignatureShare)],
     ) -> Result<QuorumSignature, InvalidShares> {
         let committee = self.federation.committee;
-        let (senders, signers) = self.collect_senders(shares, committee.get_quorum());
+        let (_, signers) = self.collect_senders(shares, committee.get_quorum());
         let signatures = bls::decode_shares(shares)?;
         let signature = signatures.add().to_signature();
         let message = statement.build_message(&self.federation.id);
@@ -196,8 +191,29 @@ impl Verifier for FederationVerifier {
             let signers = signers.to_bitmap(committee.get_size());
             return Ok(QuorumSignature { signers, signature: BlsSignature(signature.compress()) });
         }
-        let keys = self.select_certificate_keys(senders.iter().copied());
-        Err(InvalidShares::start_search(message, senders, signatures, keys))
+        Err(InvalidShares)
+    }
+
+    fn find_invalid_shares(
+        &self,
+        subject: &ShareSubject,
+        shares: &[(ServerIndex, SignatureShare)],
+    ) -> ServerSet {
+        let (_, senders) = self.collect_senders(shares, 0);
+        let message = match subject {
+            ShareSubject::Coin(round) => self.build_coin_message(*round),
+            ShareSubject::Statement(statement) => statement.build_message(&self.federation.id),
+        };
+        let find_key = |index: usize| match subject {
+            ShareSubject::Coin(_) => {
+                PublicKey::uncompress(&self.federation.coin_keys.member_keys[index].0).ok()
+            }
+            ShareSubject::Statement(_) => Some(self.certificate_keys[index]),
+        };
+        let decoded = shares.iter().filter_map(|(sender, share)| {
+            Some((*sender, bls::decode_share(share).ok()?, find_key(sender.as_usize())?))
+        });
+        senders - find_valid_signers(&message, decoded.collect())
     }
 
     fn verify_quorum(

@@ -505,6 +505,9 @@ impl Process {
                 ConsensusOutput::Verify(job) => {
                     self.consensus_inputs.push(ConsensusInput::Verified(job.run(&self.context)))
                 }
+                ConsensusOutput::CheckShares(check) => {
+                    self.consensus_inputs.push(ConsensusInput::SharesChecked(check.run().into()))
+                }
                 ConsensusOutput::Ledger(request) => {
                     self.ledger_inputs.push(LedgerInput::Request(request))
                 }

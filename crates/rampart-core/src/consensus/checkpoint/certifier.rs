@@ -7,8 +7,10 @@ use crate::consensus::committer::permute_authors;
 use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::link::MIN_REPLY_BYTES;
 use crate::protocol::{ConsensusMessage, LedgerRequest};
-use crate::{Context, ShareCollector, Timestamp};
-use rampart_types::crypto::CheckBudget;
+use crate::{
+    CheckScope, Context, InvalidSigners, ShareCheck, ShareCheckResult, ShareCollector, Timestamp,
+};
+use rampart_types::crypto::ShareSubject;
 use rampart_types::{
     Checkpoint, Coin, CommitCertificate, CommitIndex, Committee, Digest, QuorumSignature,
     ServerIndex, ServerSet, SignatureShare, Statement,
@@ -19,12 +21,8 @@ use std::{collections::BTreeMap, time::Duration};
 const SHARE_WINDOW_GC_DEPTHS: u64 = 2;
 /// Each aggregator costs every server two packets a commit; see `journal/share-aggregators.md`.
 const MAX_AGGREGATOR_COUNT: usize = 12;
-/// The minimum time between two resets of `invalid_signers`. After each one, every faulty server can
-/// cause one more failed verification.
-const SIGNER_RESET_INTERVAL: Duration = Duration::from_secs(5);
-/// The commit timeouts for which a checkpoint waits before such a reset. The search after a reset delays
-/// certificates, so a shorter wait would let each reset cause the next.
-const SIGNER_RESET_TIMEOUT_COUNT: u32 = 2;
+/// The time without a check of shares after which a server may replace an invalid share of a checkpoint.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
 
 /// This server's signature of a checkpoint, on its way to disk and to peers.
 #[derive(Clone, Copy)]
@@ -44,7 +42,7 @@ struct ExecutedCommit {
 }
 
 /// Returns the servers that collect the shares of the checkpoint at `index`.
-fn select_aggregators(committee: Committee, index: CommitIndex) -> ServerSet {
+pub fn select_aggregators(committee: Committee, index: CommitIndex) -> ServerSet {
     let seed = Coin(Digest::compute_blake3(&index.0.to_le_bytes()).0);
     let count = (committee.get_size().isqrt() + 2).min(MAX_AGGREGATOR_COUNT);
     permute_authors(&seed, committee).into_iter().take(count).collect()
@@ -60,10 +58,8 @@ pub struct Certifier {
     collectors: BTreeMap<CommitIndex, ShareCollector>,
     /// The first aggregate of each peer, which is verified once its commit is executed.
     aggregates: BTreeMap<CommitIndex, BTreeMap<ServerIndex, QuorumSignature>>,
-    /// The senders of an invalid share or aggregate. The set is reset when certification stalls.
-    invalid_signers: ServerSet,
-    next_signer_reset_at: Timestamp,
-    /// Whether the last poll has left shares or aggregates unchecked.
+    next_replacement_at: Timestamp,
+    /// Whether the last poll may have left an aggregator's aggregate unchecked.
     has_pending_checks: bool,
     /// The highest verified certificate.
     highest: Option<CommitCertificate>,
@@ -84,6 +80,13 @@ impl Certifier {
     /// Returns the highest verified certificate.
     pub fn get_highest(&self) -> Option<&CommitCertificate> {
         self.highest.as_ref()
+    }
+
+    /// Returns whether this server is among the signers of [`Self::get_highest`].
+    pub fn is_own_share_certified(&self, view: &View) -> bool {
+        let mut signers =
+            self.highest.iter().flat_map(|it| it.quorum.decode_signers(view.get_committee()));
+        signers.any(|signers| signers.contains(view.context.own_index))
     }
 
     /// Returns the index of the ledger's last checkpoint.
@@ -295,16 +298,17 @@ impl Certifier {
     }
 
     /// Gives the ledger the highest certificate that it can store.
-    pub fn certify_checkpoints(&mut self, view: &View, effects: &mut Effects) {
-        let timeout = view.timing.get_commit_timeout() * SIGNER_RESET_TIMEOUT_COUNT;
-        if !self.invalid_signers.is_empty()
-            && self.has_waited(view, timeout)
-            && view.now >= self.next_signer_reset_at
-        {
-            self.invalid_signers = ServerSet::EMPTY;
-            self.next_signer_reset_at = view.now + SIGNER_RESET_INTERVAL;
+    pub fn certify_checkpoints(
+        &mut self,
+        view: &View,
+        effects: &mut Effects,
+        invalid_signers: &mut InvalidSigners,
+    ) {
+        if view.now >= self.next_replacement_at {
+            self.collectors.values_mut().for_each(ShareCollector::clear_rejections);
+            self.next_replacement_at = view.now + REPLACEMENT_DELAY;
         }
-        let aggregated = self.find_certificate(&view.context);
+        let aggregated = self.find_certificate(&view.context, invalid_signers);
         let reached = self
             .highest
             .as_ref()
@@ -319,35 +323,70 @@ impl Certifier {
         }
     }
 
-    /// Returns the highest certificate that the aggregates and shares give within the budgets of a poll.
-    fn find_certificate(&mut self, context: &Context) -> Option<CommitCertificate> {
-        let Self { executed, collectors, aggregates, invalid_signers, .. } = self;
-        let (mut aggregate_budget, mut share_budget) = (CheckBudget::POLL, CheckBudget::POLL);
-        // The other commits have the same invalid signers, so they wait for the result of one search.
-        let searched_index = collectors.iter().find(|it| it.1.is_searching()).map(|it| *it.0);
-        let certificate = executed.iter().rev().find_map(|(index, commit)| {
-            let statement = Statement::Checkpoint(commit.checkpoint);
-            let aggregate = aggregates.get_mut(index).and_then(|it| {
-                find_valid_aggregate(
-                    context,
-                    &statement,
-                    it,
-                    invalid_signers,
-                    &mut aggregate_budget,
-                )
-            });
-            let may_aggregate =
-                searched_index.is_none_or(|it| it == *index) && !share_budget.is_exhausted();
-            let quorum = aggregate.or_else(|| {
-                let collector = collectors.get_mut(index).filter(|_| may_aggregate)?;
-                collector.try_aggregate(context, &statement, invalid_signers, &mut share_budget)
-            })?;
-            Some(CommitCertificate { checkpoint: commit.checkpoint, quorum })
-        });
-        self.has_pending_checks = searched_index.is_some()
-            || aggregate_budget.is_exhausted()
-            || share_budget.is_exhausted();
-        certificate
+    /// Returns the highest certificate that the aggregates and shares give. A poll verifies at most one
+    /// invalid aggregate, and only that of an aggregator requests the next poll at once.
+    fn find_certificate(
+        &mut self,
+        context: &Context,
+        invalid_signers: &mut InvalidSigners,
+    ) -> Option<CommitCertificate> {
+        let Self { executed, collectors, aggregates, has_pending_checks, .. } = self;
+        let mut has_failed = false;
+        *has_pending_checks = false;
+        executed.iter().rev().find_map(|(index, commit)| {
+            let (checkpoint, statement) =
+                (commit.checkpoint, Statement::Checkpoint(commit.checkpoint));
+            if let Some(aggregates) = aggregates.get_mut(index) {
+                aggregates.retain(|sender, _| !invalid_signers.get_servers().contains(*sender));
+                let senders = aggregates.keys().copied();
+                let sender = senders.min_by_key(|sender| !commit.aggregators.contains(*sender));
+                *has_pending_checks |= sender.is_some_and(|it| commit.aggregators.contains(it));
+                if let Some((sender, quorum)) =
+                    sender.filter(|_| !has_failed).and_then(|it| aggregates.remove_entry(&it))
+                {
+                    if context.verifier.verify_quorum(&statement, &quorum).is_ok() {
+                        *has_pending_checks = false;
+                        return Some(CommitCertificate { checkpoint, quorum });
+                    }
+                    has_failed = true;
+                    let sender = ServerSet::from_iter([sender]);
+                    invalid_signers.add_servers(context.federation.committee, sender);
+                }
+            }
+            let collector = collectors.get_mut(index)?;
+            let quorum = collector.try_aggregate(context, &statement, *invalid_signers)?;
+            Some(CommitCertificate { checkpoint, quorum })
+        })
+    }
+
+    /// Returns the next check in `scope` that a checkpoint needs, the highest first.
+    pub fn take_check(
+        &mut self,
+        view: &View,
+        invalid_signers: InvalidSigners,
+        scope: CheckScope,
+    ) -> Option<ShareCheck> {
+        if scope == CheckScope::InvalidSigners && !self.is_overdue(view) {
+            return None;
+        }
+        self.collectors.range_mut(..=self.executed_index).rev().find_map(|(index, collector)| {
+            let statement = Statement::Checkpoint(self.executed.get(index)?.checkpoint);
+            let subject = ShareSubject::Statement(statement);
+            collector.take_check(&view.context, subject, invalid_signers, scope)
+        })
+    }
+
+    /// Takes the result of a check of the shares of the checkpoint at `index`.
+    pub fn complete_check(
+        &mut self,
+        now: Timestamp,
+        index: CommitIndex,
+        result: &ShareCheckResult,
+    ) {
+        if let Some(collector) = self.collectors.get_mut(&index) {
+            collector.complete_check(result);
+            self.next_replacement_at = now + REPLACEMENT_DELAY;
+        }
     }
 
     /// Asks a nearby peer for its certificate while this server's own is overdue, or while it
@@ -390,12 +429,9 @@ impl Certifier {
         effects.multicast(recipients - view.followers, vec![message]);
     }
 
-    fn is_overdue(&self, view: &View) -> bool {
-        self.has_waited(view, view.timing.get_round_duration() * 5 / 2)
-    }
-
-    /// Returns whether the oldest uncertified checkpoint has waited for `timeout`.
-    fn has_waited(&self, view: &View, timeout: Duration) -> bool {
+    /// Returns whether the oldest uncertified checkpoint has waited for 2.5 rounds.
+    pub fn is_overdue(&self, view: &View) -> bool {
+        let timeout = view.timing.get_round_duration() * 5 / 2;
         self.get_oldest_execution().is_some_and(|executed_at| executed_at + timeout <= view.now)
     }
 
@@ -408,30 +444,4 @@ impl Certifier {
     pub fn get_highest_index(&self) -> CommitIndex {
         self.highest.as_ref().map_or(CommitIndex(0), |highest| highest.checkpoint.commit_index)
     }
-}
-
-/// Removes `aggregates` until one signs `statement` or `budget` is exhausted. The senders of the others are
-/// added to `invalid_signers`, so each faulty server causes at most one failed verification until its reset.
-fn find_valid_aggregate(
-    context: &Context,
-    statement: &Statement,
-    aggregates: &mut BTreeMap<ServerIndex, QuorumSignature>,
-    invalid_signers: &mut ServerSet,
-    budget: &mut CheckBudget,
-) -> Option<QuorumSignature> {
-    while !budget.is_exhausted() {
-        let (sender, quorum) = aggregates.pop_first()?;
-        if invalid_signers.contains(sender) {
-            continue;
-        }
-        match context.verifier.verify_quorum(statement, &quorum) {
-            Ok(()) => return Some(quorum),
-            Err(error) => {
-                tracing::warn!(%sender, %error, "skipping shares and aggregates of this server");
-                invalid_signers.insert(sender);
-                budget.charge_check();
-            }
-        }
-    }
-    None
 }

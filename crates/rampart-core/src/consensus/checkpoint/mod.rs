@@ -6,4 +6,6 @@ mod delivery;
 
 pub use catch_up::CatchUpController;
 pub use certifier::Certifier;
+#[cfg(test)]
+pub use certifier::select_aggregators;
 pub use delivery::{Delivery, MAX_UNEXECUTED_COMMITS};

@@ -9,6 +9,7 @@ use crate::{
     LinkEvent, Timestamp,
     link::{ReadRates, compute_min_round_interval},
 };
+use crate::{ShareCheck, ShareCheckResult};
 use rampart_types::{
     AuthorRate, BatchHeader, CommitIndex, Committee, ConfigurationNumber, Federation, Round,
     ServerIndex, ServerSet, VerifiedEvent,
@@ -145,6 +146,10 @@ pub enum ConsensusInput {
     WriteCompleted,
     /// The result of [`VerificationJob::run`].
     Verified(VerificationResult),
+    /// The result of [`ShareCheck::run`].
+    SharesChecked(Box<ShareCheckResult>),
+    /// The [`ConsensusStatus::invalid_signers`] of the previous DAG that are still members.
+    InvalidSigners(Box<ServerSet>),
     Ledger(LedgerReport),
     /// The time for which the previous poll was due or running and had no core.
     CpuWait(Duration),
@@ -175,6 +180,8 @@ pub enum ConsensusOutput {
     WriteAhead(Vec<WalRecord>),
     /// Signature checks for a worker thread.
     Verify(VerificationJob),
+    /// Pairing checks for a worker thread.
+    CheckShares(Box<ShareCheck>),
     /// An input for the ledger. Order matters, and none may be dropped; consensus bounds their number.
     Ledger(LedgerRequest),
     /// The current state for the API and metrics, about once a round and when `admission` changes.
@@ -258,6 +265,8 @@ pub struct ConsensusCounters {
     pub unverified_batch_count: u64,
     /// Coins that a peer supplied, so that this server did not combine their shares.
     pub supplied_coin_count: u64,
+    /// The coin and checkpoint shares that were checked on their own.
+    pub checked_share_count: u64,
     /// The times that this server has become a follower.
     pub follower_entry_count: u64,
 }
@@ -315,5 +324,7 @@ pub struct ConsensusStatus {
     pub exclusions: Vec<crate::protocol::Exclusion>,
     /// The peers whose links the driver should close and refuse.
     pub banned_peers: ServerSet,
+    /// The servers whose shares count only after a check of their own (S3).
+    pub invalid_signers: ServerSet,
     pub counters: ConsensusCounters,
 }

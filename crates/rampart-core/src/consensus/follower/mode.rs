@@ -179,6 +179,7 @@ impl FollowerMode {
             }
             None if !must_vote
                 && now >= self.needed_until
+                && !progress.is_signer
                 && self.shortage_duration >= ENTRY_DELAY =>
             {
                 let [min_duration, max_duration] = FOLLOWER_DURATIONS;

@@ -35,6 +35,9 @@ pub struct Progress {
     pub is_needed: bool,
     /// Whether the DAG has a quorum in the round of the last stored commit.
     pub has_current_dag: bool,
+    /// Whether the latest certificate has this server's share, which is late unless a quorum waits for
+    /// it. Liars can complete every round and batch, and still withhold their shares.
+    pub is_signer: bool,
 }
 
 impl Progress {

@@ -46,6 +46,8 @@ impl Consensus {
             round_duration: self.view.timing.get_round_duration(),
             is_following: self.catch_up.is_following(),
             is_needed: self.follower_mode.is_busy() && is_acknowledgement_needed(&self.view),
+            is_signer: self.follower_mode.is_busy()
+                && self.certifier.is_own_share_certified(&self.view),
             has_current_dag: self.view.dag.get_quorum_round() >= self.stored.resume_state.round,
         };
         let (mode, timeout) =
@@ -116,6 +118,7 @@ impl Consensus {
             && (view.needs_followers(view.dag.get_authors(view.get_base_round() + 1))
                 || self.mempool.has_batch_awaiting_followers(view, USUAL_ACKNOWLEDGEMENT_ROUNDS)
                 || view.timing.is_stalled(view.now)
+                || self.certifier.is_overdue(view)
                 || view.now >= self.schedule.certified_at + 2 * view.timing.get_commit_timeout()
                 || self.mempool.has_unacknowledged_batch(view, ACKNOWLEDGEMENT_TIMEOUT_ROUNDS));
         self.follower_peers.update_recall(view.now, effects, lacks_votes);

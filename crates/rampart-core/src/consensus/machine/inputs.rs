@@ -44,6 +44,10 @@ impl Consensus {
             ConsensusInput::Flooding(peer) => self.proposer.observe_flood(peer, self.view.now),
             ConsensusInput::Busy(busy_time) => self.follower_mode.add_busy_time(busy_time),
             ConsensusInput::Verified(result) => self.handle_verification(result),
+            ConsensusInput::SharesChecked(result) => self.complete_share_check(&result),
+            ConsensusInput::InvalidSigners(servers) => {
+                self.invalid_signers.add_servers(self.view.get_committee(), *servers)
+            }
             ConsensusInput::Ledger(LedgerReport::Executed(checkpoint)) => {
                 self.freshness.observe_executed(checkpoint.log_size);
                 self.certifier.add_checkpoint(&self.view, checkpoint)
@@ -100,9 +104,12 @@ impl Consensus {
             ConsensusMessage::CheckpointAggregate { commit_index, quorum } => {
                 self.certifier.add_aggregate(&self.view, sender, commit_index, *quorum)
             }
-            ConsensusMessage::Coin { round, signature } => {
-                self.coins.receive_signature(&self.view, sender, round, signature)
-            }
+            ConsensusMessage::Coin { round, signature } => self.coins.receive_signature(
+                &self.view,
+                self.invalid_signers,
+                sender,
+                (round, signature),
+            ),
             ConsensusMessage::Certificate(certificate) => self.certifier.receive_certificate(
                 &self.view,
                 &mut self.effects,

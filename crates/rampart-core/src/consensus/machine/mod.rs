@@ -11,6 +11,7 @@ mod pacing;
 mod pause;
 mod poll;
 mod recovery;
+mod share_checks;
 mod startup;
 mod status;
 #[cfg(test)]
@@ -35,7 +36,7 @@ use crate::consensus::relay::{Forwarder, Relay};
 use crate::consensus::synchronizer::Synchronizer;
 use crate::link::DownlinkMeter;
 use crate::protocol::TwinCharge;
-use crate::{Machine, Timestamp};
+use crate::{InvalidSigners, Machine, Timestamp};
 use pause::StoredCommit;
 use rampart_types::{BatchHeader, CommitIndex, Round, Vertex, VertexId};
 use std::{collections::BTreeMap, sync::Arc};
@@ -75,6 +76,9 @@ pub struct Consensus {
     committer: Committer,
     delivery: Delivery,
     certifier: Certifier,
+    invalid_signers: InvalidSigners,
+    /// The number of outstanding [`crate::ShareCheck`]s.
+    share_check_count: usize,
     catch_up: CatchUpController,
     follower_mode: FollowerMode,
     follower_peers: FollowerPeers,

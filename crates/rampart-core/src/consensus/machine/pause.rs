@@ -6,7 +6,6 @@ use crate::consensus::committer::{CoinExchange, Committer};
 use crate::consensus::common::ConsensusCounters;
 use crate::consensus::dag::Closure;
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
-use rampart_types::crypto::CheckBudget;
 use rampart_types::{CommitIndex, ResumeState, Round, ServerSet};
 
 /// The latest checkpoint that the ledger has stored.
@@ -68,8 +67,9 @@ impl Consensus {
         let (mut committer, mut coins) = (Committer::new(), CoinExchange::default());
         committer.resume_at(self.stored.index, floor, &self.stored.resume_state);
         let counters = &mut ConsensusCounters::default();
-        let mut budget = CheckBudget::UNLIMITED;
-        let find_coin = |round| coins.find_coin(context, &own_dag, round, &mut budget);
+        let mut invalid_signers = self.invalid_signers;
+        let find_coin =
+            |round| coins.find_coin_blocking(context, &own_dag, round, &mut invalid_signers);
         committer.pop_commit(&context.federation, &own_dag, counters, find_coin).is_some()
     }
 }

@@ -4,7 +4,6 @@ use super::Consensus;
 use crate::Timestamp;
 use crate::consensus::proposer::ProposalWait;
 use rampart_types::Round;
-use rampart_types::crypto::CheckBudget;
 use std::time::Duration;
 
 /// The shortest life of a segment of the write-ahead log.
@@ -25,11 +24,15 @@ impl Consensus {
             self.schedule.deadline = self.view.now;
             return;
         }
-        let mut coin_budget = CheckBudget::POLL;
         if !self.recovery.is_suspended() && !self.follower_mode.is_active() {
-            self.order_commits(&mut coin_budget);
+            self.order_commits();
         }
-        self.certifier.certify_checkpoints(&self.view, &mut self.effects);
+        self.certifier.certify_checkpoints(
+            &self.view,
+            &mut self.effects,
+            &mut self.invalid_signers,
+        );
+        self.start_share_checks();
         self.update_follower_mode();
         let Self { view, effects, .. } = self;
         let needs_floor = self.attestations.has_pipelined_walk();
@@ -57,7 +60,7 @@ impl Consensus {
         let is_confirmed = self.freshness.confirm_probes();
         self.report_status(has_advanced || is_confirmed);
         self.schedule_next_poll();
-        if coin_budget.is_exhausted() || self.certifier.has_pending_checks() {
+        if self.certifier.has_pending_checks() {
             self.schedule.deadline = self.view.now;
         }
     }
@@ -85,7 +88,7 @@ impl Consensus {
         self.batches.send_pin_report(view, effects, self.mempool.iter_expired_batches());
     }
 
-    fn order_commits(&mut self, coin_budget: &mut CheckBudget) {
+    fn order_commits(&mut self) {
         for (round, author, batch) in self.batches.take_newly_available() {
             self.forwarder.observe_proposal(&self.view, &mut self.mempool, round, author, &batch);
         }
@@ -94,7 +97,14 @@ impl Consensus {
             &federation,
             &self.view.dag,
             &mut self.effects.counters,
-            |round| self.coins.find_coin(&self.view.context, &self.view.dag, round, coin_budget),
+            |round| {
+                self.coins.find_coin(
+                    &self.view.context,
+                    &self.view.dag,
+                    round,
+                    &mut self.invalid_signers,
+                )
+            },
         ) {
             self.batches.require_batches(&self.view, &mut self.effects, &commit);
             for batch in &commit.batches {
@@ -111,7 +121,7 @@ impl Consensus {
             self.first_own_commit = self.first_own_commit.or(created_at.and(Some(commit.index)));
             self.delivery.push(commit, created_at);
         }
-        self.coins.send_combined(&self.view, &mut self.effects);
+        self.coins.send_combined(&self.view, &mut self.effects, self.invalid_signers);
         self.delivery.deliver_commits(
             &mut self.effects,
             &self.batches,

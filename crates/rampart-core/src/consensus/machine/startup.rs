@@ -48,6 +48,8 @@ impl Consensus {
             committer: Committer::new(),
             delivery: Delivery::default(),
             certifier: Certifier::default(),
+            invalid_signers: Default::default(),
+            share_check_count: 0,
             catch_up: Default::default(),
             follower_mode: FollowerMode::new(committee),
             follower_peers: FollowerPeers::default(),

@@ -77,6 +77,7 @@ impl Consensus {
                 .collect(),
             equivocations: self.view.authors.iter_equivocations().cloned().collect(),
             exclusions: self.view.authors.iter_exclusions().collect(),
+            invalid_signers: self.invalid_signers.get_servers(),
             banned_peers: self.view.peers.get_banned(),
             counters: self.effects.counters,
         };

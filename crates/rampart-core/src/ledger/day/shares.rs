@@ -3,8 +3,8 @@
 use crate::ledger::effects::Effects;
 use crate::link::{Backoff, PeerMap};
 use crate::protocol::{LedgerMessage, LedgerReport};
-use crate::{Context, ShareCollector, Timestamp};
-use rampart_types::crypto::CheckBudget;
+use crate::{CheckScope, Context, InvalidSigners, ShareCollector, Timestamp};
+use rampart_types::crypto::ShareSubject;
 use rampart_types::{
     Day, DayCertificate, Digest, ServerIndex, ServerSet, SignatureShare, Statement,
 };
@@ -21,8 +21,8 @@ pub(in crate::ledger) struct DayShares {
     shares: ShareCollector,
     /// Shares of `day + 1`. Those of later days are dropped and requested when needed.
     early_shares: ShareCollector,
-    /// The senders of an invalid share of `day` since the last retry.
-    invalid_signers: ServerSet,
+    /// Kept from day to day, until the members change.
+    invalid_signers: InvalidSigners,
     own_share: Option<SignatureShare>,
     is_certified: bool,
     backoff: Backoff,
@@ -38,7 +38,7 @@ impl DayShares {
             day,
             shares: ShareCollector::default(),
             early_shares: ShareCollector::default(),
-            invalid_signers: ServerSet::EMPTY,
+            invalid_signers: InvalidSigners::default(),
             own_share: None,
             is_certified: false,
             backoff: Backoff::default(),
@@ -54,6 +54,7 @@ impl DayShares {
     /// Starts the day's collection again among the members of `context`.
     pub fn replace_members(&mut self, context: Context, peers: PeerMap, effects: &mut Effects) {
         (self.context, self.peers) = (context, peers);
+        self.invalid_signers = InvalidSigners::default();
         self.start_day(self.day, effects);
     }
 
@@ -62,12 +63,13 @@ impl DayShares {
     }
 
     pub fn get_share_count(&self) -> usize {
-        (self.shares.get_senders() - self.invalid_signers).len()
+        (self.shares.get_senders() - self.shares.get_rejected()).len()
     }
 
     pub fn start_day(&mut self, day: Day, effects: &mut Effects) {
         let next = Self {
             peers: self.peers.clone(),
+            invalid_signers: self.invalid_signers,
             ..Self::new(self.context.clone(), self.request_timeout, day)
         };
         let previous = std::mem::replace(self, next);
@@ -119,23 +121,34 @@ impl DayShares {
             self.send_own_share(members, false, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
         }
-        if effects.now >= self.retry_at {
-            self.invalid_signers = ServerSet::EMPTY;
-        }
-        let (invalid_signers, mut budget) = (&mut self.invalid_signers, CheckBudget::POLL);
-        let quorum =
-            self.shares.try_aggregate(&self.context, &statement, invalid_signers, &mut budget);
+        let quorum = self.shares.try_aggregate(&self.context, &statement, self.invalid_signers);
         if let Some(quorum) = quorum {
             let certificate = DayCertificate { day: self.day, proof_digest, quorum };
             effects.send_report(LedgerReport::DayCertificate(Some(Box::new(certificate))));
             self.is_certified = true;
-        } else if self.shares.is_searching() {
+        } else if self.run_check(statement) {
             effects.schedule_poll(effects.now);
         } else if effects.check_deadline(self.retry_at) {
             self.send_own_share(members - self.shares.get_senders(), true, effects);
             self.retry_at = effects.now + self.backoff.take_delay(self.request_timeout);
-            effects.schedule_poll(self.retry_at);
+            let has_new_shares =
+                !(self.shares.get_senders() & self.shares.get_rejected()).is_empty();
+            self.shares.clear_rejections();
+            effects.schedule_poll(if has_new_shares { effects.now } else { self.retry_at });
         }
+    }
+
+    /// Runs the next check of a few shares, and returns whether one was needed. Commits execute
+    /// between two of them.
+    fn run_check(&mut self, statement: Statement) -> bool {
+        let subject = ShareSubject::Statement(statement);
+        let take_check =
+            |scope| self.shares.take_check(&self.context, subject, self.invalid_signers, scope);
+        let Some(check) = CheckScope::ALL.into_iter().find_map(take_check) else { return false };
+        let result = check.run();
+        self.shares.complete_check(&result);
+        self.invalid_signers.record_result(self.context.federation.committee, &result);
+        true
     }
 
     fn send_own_share(
@@ -168,7 +181,8 @@ mod tests {
             let share = signer.sign_statement(&Statement::DayEnd { day, proof_digest });
             shares.handle_share(ServerIndex(sender), day, share, false, effects);
         }
-        shares.sign_and_collect(Digest([0; 32]), effects);
+        // A failed aggregation, a check and a second aggregation take a poll each.
+        (0..3).for_each(|_| shares.sign_and_collect(Digest([0; 32]), effects));
     }
 
     /// Returns server 0 after a valid share of server 1 and an invalid one of server 2.
@@ -190,6 +204,14 @@ mod tests {
     }
 
     #[test]
+    fn an_invalid_signer_causes_no_failure_on_the_next_day() {
+        let (mut shares, mut effects) = reject_share();
+        shares.start_day(Day(1), &mut effects);
+        receive_shares(&mut shares, &mut effects, &[1, 2, 3], 2);
+        assert!(shares.is_certified && !shares.shares.has_failed());
+    }
+
+    #[test]
     fn the_search_for_invalid_shares_spans_polls_and_retries() {
         let contexts = create_test_contexts(31, Default::default());
         let mut shares = DayShares::new(contexts[0].clone(), REQUEST_TIMEOUT, Day(0));
@@ -205,7 +227,7 @@ mod tests {
             assert!(shares.is_certified || effects.deadline == effects.now);
             shares.is_certified
         });
-        assert!(poll_count >= Some(5), "{poll_count:?}");
+        assert!(matches!(poll_count, Some(3..=4)), "{poll_count:?}");
     }
 
     #[test]

@@ -6,9 +6,9 @@ use crate::consensus::checkpoint::Certifier;
 #[test]
 fn an_overdue_certificate_uses_the_share_of_a_repaired_server_after_the_reset_interval() {
     let fixture = Fixture::new();
-    let Consensus { view, effects, certifier, .. } = &mut fixture.start_server(Vec::new());
+    let server = &mut fixture.start_server(Vec::new());
     let checkpoint = fixture.certify_commit(1, Round(0)).certificate.checkpoint;
-    certifier.add_checkpoint(view, checkpoint);
+    server.certifier.add_checkpoint(&server.view, checkpoint);
     // (seconds, whether the share of server 1 is valid, whether a certificate is expected)
     for (seconds, is_valid, expected) in [
         (0, false, false),
@@ -17,15 +17,14 @@ fn an_overdue_certificate_uses_the_share_of_a_repaired_server_after_the_reset_in
         (64, true, false),
         (65, true, true),
     ] {
-        view.now = Duration::from_secs(seconds);
         for Context { own_index, signer, .. } in &fixture.contexts[1..] {
             let day = Day((own_index.0 == 1 && !is_valid).into());
             let share =
                 signer.sign_statement(&Statement::Checkpoint(Checkpoint { day, ..checkpoint }));
-            certifier.add_share(view, *own_index, checkpoint.commit_index, share);
+            server.certifier.add_share(&server.view, *own_index, checkpoint.commit_index, share);
         }
-        certifier.certify_checkpoints(view, effects);
-        assert_eq!(certifier.get_highest().is_some(), expected, "after {seconds} s");
+        super::invalid_shares::run_checks(server, Duration::from_secs(seconds));
+        assert_eq!(server.certifier.get_highest().is_some(), expected, "after {seconds} s");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Coins that pass between the servers of a large committee.
 
 use super::*;
-use rampart_types::crypto::{CheckBudget, derive_coin};
+use rampart_types::crypto::derive_coin;
 
 const SERVER_COUNT: usize = 64;
 const WEAK_QUORUM: usize = 22;
@@ -33,10 +33,9 @@ fn insert_and_find_coin(
     round: Round,
     vertices: &[Arc<Vertex>],
 ) -> Option<Coin> {
-    let Consensus { view, coins, .. } = server;
+    let Consensus { view, coins, invalid_signers, .. } = server;
     vertices.iter().for_each(|vertex| _ = view.dag.insert(vertex.clone(), &[]));
-    let mut budget = CheckBudget::UNLIMITED;
-    coins.find_coin(&view.context, &view.dag, round, &mut budget)
+    coins.find_coin_blocking(&view.context, &view.dag, round, invalid_signers)
 }
 
 #[test]
@@ -110,4 +109,19 @@ fn combines_the_valid_shares_of_servers_that_sent_invalid_ones_in_earlier_rounds
         vertices = (1..4).map(sign_vertex).collect();
         assert!(insert_and_find_coin(&mut server, round, &vertices).is_some(), "round {round}");
     }
+}
+
+#[test]
+fn the_coin_of_a_peer_ends_a_search_for_invalid_shares() {
+    let (fixture, round) = (Fixture::with_size(SERVER_COUNT), Round(1));
+    let (mut server, mut vertices) = start_before_round(&fixture, round);
+    let signature = combine_shares(&fixture, &vertices);
+    vertices[0] = fixture.sign_vertex(1, &[], |body| body.coin_share = vertices[1].coin_share);
+    vertices.iter().for_each(|vertex| _ = server.view.dag.insert(vertex.clone(), &[]));
+    let find_coin = |Consensus { view, coins, invalid_signers, .. }: &mut Consensus| {
+        coins.find_coin(&view.context, &view.dag, round, invalid_signers)
+    };
+    assert_eq!(find_coin(&mut server), None);
+    receive_message(&mut server, Timestamp::ZERO, 2, ConsensusMessage::Coin { round, signature });
+    assert_eq!(find_coin(&mut server), Some(derive_coin(&signature)));
 }

@@ -207,16 +207,17 @@ fn a_member_that_makes_its_own_share_zero_gets_no_honest_share_rejected() {
     let coin = verifier.combine_coin(Round(1), &shares[..3]).unwrap();
     let mut zero_share = crate::SignatureShare::default();
     zero_share.0[0] = 0xc0;
+    let subject = crate::crypto::ShareSubject::Coin(Round(1));
     for share in [zero_share, shares[5].1] {
-        match verifier.combine_coin(Round(1), &[shares[0], (MEMBER, share), shares[1]]) {
-            Ok(result) => assert_eq!(result, coin),
-            Err(error) => assert_eq!(error.find_all_servers(), [MEMBER].into_iter().collect()),
-        }
+        let shares = [(MEMBER, share), shares[0], shares[1]];
+        assert!(verifier.combine_coin(Round(1), &shares).ok().is_none_or(|it| it == coin));
+        assert_eq!(verifier.find_invalid_shares(&subject, &shares), [MEMBER].into_iter().collect());
     }
     // Beside another liar's invalid share.
     let shares = [shares[0], (MEMBER, zero_share), (ServerIndex(2), shares[5].1)];
-    let invalid = verifier.combine_coin(Round(1), &shares).unwrap_err().find_all_servers();
-    assert!(invalid.contains(ServerIndex(2)) && !invalid.contains(ServerIndex(0)), "{invalid:?}");
+    assert!(verifier.combine_coin(Round(1), &shares).is_err());
+    let invalid = verifier.find_invalid_shares(&subject, &shares);
+    assert_eq!(invalid, [MEMBER, ServerIndex(2)].into_iter().collect());
 }
 
 /// The errors cancel at [`MEMBER`]'s point, so only the check of the subgroup finds them.
