@@ -8,6 +8,8 @@ export const INACTIVITY_TIMEOUT_MS = 15_000;
 export const MIN_BYTES_PER_MS = 1;
 /** The time after which a read goes to `f + 1` servers. */
 export const HEDGE_DELAY_MS = 1000;
+/** The times within its hedge delay that a submission can double its open requests. Servers that get an event within one round all propose it, and later ones find it in a batch. */
+export const HEDGE_STEP_COUNT = 10;
 /** The time in which a healthy federation saves an event, and a paused server learns that it is behind. */
 export const ATTEMPT_TIMEOUT_MS = 5000;
 /** The time for which a poll of all servers waits for `f + 1` replies. */

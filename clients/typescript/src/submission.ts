@@ -7,7 +7,7 @@ import { computeEventId } from "./event.js";
 import type { Federation } from "./federation.js";
 import type { EventEntry, Receipt, SignedEvent } from "./formats.js";
 import { MAX_JSON_BYTES, parseReply, type RequestOptions } from "./http.js";
-import { ATTEMPT_TIMEOUT_MS, BULK_BYTES, computeRetryDelay, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
+import { ATTEMPT_TIMEOUT_MS, BULK_BYTES, computeRetryDelay, HEDGE_STEP_COUNT, MIN_BYTES_PER_MS, RETRY_DELAY_MS } from "./policy.js";
 import { fetchCheckpoint, type PositionTracker } from "./position.js";
 import { PrunedLogReader } from "./pruned.js";
 import type { ServerList } from "./servers.js";
@@ -76,6 +76,8 @@ export class Submission {
   private byteCount = 0;
   private deadline = 0;
   private unusedUrls: string[] = [];
+  /** The servers that the current hedge has yet to add. */
+  private scheduledServerCount = 0;
   /** The servers that may still give a receipt. */
   private readonly activeUrls = new Set<string>();
   /** The servers that have failed a request. */
@@ -136,12 +138,23 @@ export class Submission {
     // Copies would starve a request that is still on a slow uplink.
     const uploadDelayMs = Math.min(delayMs, this.byteCount / MIN_BYTES_PER_MS);
     for (let delayCount = 0; !this.signal.aborted && this.unusedUrls.length > 0; delayCount++) {
-      this.addServers(computeHedgeSize(delayCount, this.federation.maxFaultyCount));
+      void this.addServersGradually(computeHedgeSize(delayCount, this.federation.maxFaultyCount), delayMs / HEDGE_STEP_COUNT);
       await sleepFor(delayCount === 0 ? delayMs + uploadDelayMs : delayMs, this.signal);
       const remainingMs = (this.uploadTime ?? -Infinity) + uploadDelayMs - performance.now();
       if (delayCount === 0 && remainingMs > 0) await sleepFor(remainingMs, this.signal);
       // The client's own queue is no evidence of a slow server.
       await this.receiptCheck;
+    }
+  }
+
+  /** Adds one server at once, and twice as many as before after each `stepMs`, up to `serverCount` in all. */
+  private async addServersGradually(serverCount: number, stepMs: number): Promise<void> {
+    this.scheduledServerCount = Math.min(serverCount, this.unusedUrls.length);
+    for (let stepSize = 1; this.scheduledServerCount > 0 && !this.signal.aborted; stepSize *= 2) {
+      const addedCount = Math.min(stepSize, this.scheduledServerCount);
+      this.scheduledServerCount -= addedCount;
+      this.addServers(addedCount);
+      if (this.scheduledServerCount > 0) await sleepFor(stepMs, this.signal);
     }
   }
 
@@ -185,7 +198,7 @@ export class Submission {
   /** Sends one request with as many of `openEvents` as fit its share of the uplink. Records its receipts, and returns the error of each event that has failed. */
   private async postEvents(attempt: Attempt, openEvents: EventProgress[]): Promise<Map<EventProgress, Error>> {
     const errors = new Map<EventProgress, Error>();
-    let remainingBytes = Math.max(attempt.measuredBytes, BULK_BYTES / this.activeUrls.size);
+    let remainingBytes = Math.max(attempt.measuredBytes, BULK_BYTES / (this.activeUrls.size + this.scheduledServerCount));
     // Concurrent requests start with different events.
     const events = openEvents
       .sort((left, right) => left.unansweredRequestCount - right.unansweredRequestCount)

@@ -70,6 +70,16 @@ test("hedged bulk requests divide the size of the first", TEST_OPTIONS, async (c
   assert.deepEqual(sizes, [47, 15, 15]);
 });
 
+test("a hedge doubles the open requests in steps", TEST_OPTIONS, async (context) => {
+  const requestTimes: number[] = [];
+  const recordTime: RequestListener = (request, response) => (request.method === "POST" ? requestTimes.push(performance.now()) : serveLog(request, response));
+  const client = new Client(log.federation, await startServers(context, [recordTime, recordTime, recordTime]));
+  const [events, startTime] = [signVotes(log.federation, 10, 9000), performance.now()];
+  await client.submitEvents(events, { timeoutMs: 4000 });
+  // The hedge delay and the upload take 1,000 ms each, and a step 100 ms. Timers can end 1 ms early.
+  assert.ok(requestTimes[2]! - startTime >= 2095, `the third request started after ${requestTimes[2]! - startTime} ms`);
+});
+
 test("further witnesses get no upload, a large event is binary, and a filtered read leaves a server with short pages", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context, 3600);
   await submitEvent(cluster, 0, "vote", "");

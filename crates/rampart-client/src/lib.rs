@@ -34,7 +34,7 @@ pub use credentials::redact_credentials;
 pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
-pub use policy::race_requests;
+pub use policy::{HEDGE_STEP_COUNT, race_requests};
 pub use rampart_types::api::FeedCursor;
 #[doc(hidden)]
 pub use request_size::RequestSize;

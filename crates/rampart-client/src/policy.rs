@@ -12,6 +12,9 @@ pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) const MIN_BYTES_PER_SECOND: u32 = 1000;
 /// The time after which a read goes to `f + 1` servers.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The times within its hedge delay that a submission can double its open requests. Servers that get
+/// an event within one round all propose it, and later ones find it in a batch (journal/retried-events.md).
+pub const HEDGE_STEP_COUNT: u32 = 10;
 /// The time for which a poll of all servers waits for `f + 1` replies, after the first.
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time by which a poll may precede a request whose reply it confirms. A resume takes longer,

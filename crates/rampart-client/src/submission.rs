@@ -4,7 +4,7 @@ mod expiry;
 mod pruned;
 
 use crate::attempt::{Attempt, AttemptKind, Step};
-use crate::policy::{MIN_RETRY_DELAY, compute_backoff, compute_transfer_time};
+use crate::policy::{HEDGE_STEP_COUNT, MIN_RETRY_DELAY, compute_backoff, compute_transfer_time};
 use crate::{ClientError, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{
@@ -146,8 +146,8 @@ impl EventProgress {
 /// The submission of events that fit one request.
 ///
 /// It starts with one server, and replaces a server that fails at once. After each `hedge_delay`
-/// it adds `f` concurrent attempts and keeps the earlier ones open, so `f` faulty servers cost one
-/// such delay in all. Copies would starve a request that is still on a slow uplink, so the first
+/// it adds `f` concurrent attempts, by doubling their number, and keeps the earlier ones open. So `f`
+/// faulty servers cost under two such delays in all. Copies would starve a request that is still on a slow uplink, so the first
 /// delay includes `upload_delay`, and lasts at least that long after the upload.
 pub(crate) struct Submission<'a> {
     client: &'a FederationClient,
@@ -160,6 +160,9 @@ pub(crate) struct Submission<'a> {
     /// The submissions of one call that share the uplink, including this one.
     concurrent_count: usize,
     max_attempt_count: usize,
+    /// The limit on the concurrent attempts, which doubles until it reaches `max_attempt_count`.
+    allowed_attempt_count: usize,
+    next_doubling_time: Option<Instant>,
     /// The servers with an attempt in flight.
     active_servers: BTreeSet<usize>,
     /// The servers that this pass has not tried yet.
@@ -193,6 +196,8 @@ impl<'a> Submission<'a> {
             upload_delay: compute_transfer_time(byte_count).min(hedge_delay),
             concurrent_count,
             max_attempt_count: 1,
+            allowed_attempt_count: 1,
+            next_doubling_time: None,
             active_servers: BTreeSet::new(),
             queued_servers: VecDeque::new(),
             pass_count: 0,
@@ -218,6 +223,7 @@ impl<'a> Submission<'a> {
         let mut hedge_time = Instant::now() + first_delay;
         if self.client.is_stalled.load(Ordering::Relaxed) {
             self.raise_concurrency();
+            self.allowed_attempt_count = self.max_attempt_count;
         }
         self.start_pass();
         let (mut has_attempt_ended, mut is_upload_awaited) = (false, true);
@@ -240,7 +246,8 @@ impl<'a> Submission<'a> {
                 return;
             }
             let can_hedge = self.max_attempt_count < self.client.servers.len();
-            let timers = [can_hedge.then_some(hedge_time), self.next_pass_time];
+            let timers =
+                [can_hedge.then_some(hedge_time), self.next_doubling_time, self.next_pass_time];
             let wake_time =
                 timers.into_iter().flatten().min().unwrap_or(deadline + FINAL_REPLY_TIMEOUT);
             if attempts.is_empty() {
@@ -298,7 +305,10 @@ impl<'a> Submission<'a> {
             if now >= hedge_time {
                 self.client.request_size.limit_to_initial_size();
                 self.raise_concurrency();
-                hedge_time = now + self.hedge_delay;
+                (hedge_time, self.next_doubling_time) = (now + self.hedge_delay, Some(now));
+            }
+            if self.next_doubling_time.is_some_and(|time| now >= time) {
+                self.double_concurrency();
             }
             if self.next_pass_time.take_if(|time| now >= *time).is_some() {
                 self.start_pass();
@@ -309,6 +319,12 @@ impl<'a> Submission<'a> {
 
     fn raise_concurrency(&mut self) {
         self.max_attempt_count += (self.client.get_weak_quorum() - 1).max(1);
+    }
+
+    fn double_concurrency(&mut self) {
+        self.allowed_attempt_count = self.max_attempt_count.min(2 * self.allowed_attempt_count);
+        self.next_doubling_time = (self.allowed_attempt_count < self.max_attempt_count)
+            .then(|| Instant::now() + self.hedge_delay / HEDGE_STEP_COUNT);
     }
 
     fn start_pass(&mut self) {
@@ -336,7 +352,7 @@ impl<'a> Submission<'a> {
         let remaining_time = deadline - Instant::now();
         let is_first_attempt =
             self.pass_count == 1 && self.queued_servers.len() == self.client.servers.len();
-        while self.active_servers.len() < self.max_attempt_count
+        while self.active_servers.len() < self.allowed_attempt_count
             && (is_first_attempt || !remaining_time.is_zero())
         {
             let server_index = self.queued_servers.pop_front()?;

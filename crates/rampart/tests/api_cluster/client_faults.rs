@@ -7,6 +7,7 @@ use crate::mock_server::{
 };
 use crate::support::command::{RunningCommand, run_rampart};
 use crate::{TIMEOUT, TestCluster, get_saved_entry};
+use rampart_client::HEDGE_STEP_COUNT;
 use rampart_client::{
     ErrorCause, FederationClient, RetryConfig, ServerClient, SubmitOutcome, TransportConfig,
 };
@@ -335,13 +336,13 @@ async fn a_liar_cannot_lower_the_position_after_a_fault_of_the_honest_server() {
 
 /// Submits a large event to silent servers, as on an uplink that is too slow for it, and returns
 /// the times from the start to the first three requests.
-async fn time_large_requests(delay: Duration) -> [Duration; 3] {
+async fn time_large_requests(delay: Duration, reply_timeout: Duration) -> [Duration; 3] {
     let cluster = TestCluster::start(7, 1);
     let (sender, receiver) = std::sync::mpsc::channel();
     let servers = [(); 4].map(|()| {
         let sender = sender.clone();
         let url = start_mock_server(move |_| sender.send(Instant::now()).ok().and(None));
-        connect_server(&url, delay)
+        connect_server(&url, reply_timeout)
     });
     let config = RetryConfig { attempt_timeout: delay, ..Default::default() };
     let client =
@@ -353,15 +354,21 @@ async fn time_large_requests(delay: Duration) -> [Duration; 3] {
 }
 
 #[tokio::test]
+async fn a_hedge_doubles_the_open_requests_in_steps() {
+    let delay = 5 * SHORT_TIMEOUT;
+    assert!(time_large_requests(delay, TIMEOUT).await[2] >= 2 * delay + delay / HEDGE_STEP_COUNT);
+}
+
+#[tokio::test]
 async fn a_large_event_has_the_uplink_to_itself_for_two_delays() {
-    assert!(time_large_requests(SHORT_TIMEOUT).await[1] >= 2 * SHORT_TIMEOUT);
+    assert!(time_large_requests(SHORT_TIMEOUT, SHORT_TIMEOUT).await[1] >= 2 * SHORT_TIMEOUT);
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue client3-04")]
 async fn the_retry_of_a_large_request_has_the_uplink_to_itself() {
     let delay = Duration::from_secs(3);
-    let [_, second_time, third_time] = time_large_requests(delay).await;
+    let [_, second_time, third_time] = time_large_requests(delay, delay).await;
     assert!(
         third_time >= second_time + 2 * delay,
         "known issue client3-04: copies share the uplink"
