@@ -16,6 +16,7 @@ pub(super) const COUNTER_NAMES: &[&str] = &[
     "repair_requests",
     "forwarded_events",
     "forward_retries",
+    "deduplicated_events",
     "reproposed_batches",
     "duplicate_events",
     "downloaded_entries",

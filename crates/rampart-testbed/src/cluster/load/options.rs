@@ -37,9 +37,13 @@ pub struct ClientOptions {
     /// One event in this many goes through the JSON endpoint. 0 sends none that way.
     #[arg(long, default_value_t = 500)]
     pub json_period: u32,
-    /// An event without a receipt after this time is also sent to another server.
+    /// An event without a receipt after this time is also sent to further servers.
     #[arg(long, default_value_t = 5000)]
     pub retry_timeout_ms: u64,
+    /// The number of those servers. One gets it at once, and the attempts double in each tenth of
+    /// that time [default: f, as in the real clients].
+    #[arg(long)]
+    pub hedge_server_count: Option<usize>,
     /// An event without a receipt after this time is unknown. Also limits the final waits.
     #[arg(long, default_value_t = 30_000)]
     pub event_timeout_ms: u64,

@@ -65,6 +65,15 @@ impl Router {
             .unwrap_or_else(|| get_successor(1))
     }
 
+    /// Returns up to `count` unsuspected predecessors of `origin`. Single retries go to its successors.
+    pub fn list_hedge_servers(&self, origin: ServerIndex, count: usize) -> Vec<ServerIndex> {
+        let ring_index = self.ring_indexes[origin.as_usize()].unwrap_or(origin.as_usize());
+        let (earlier, later) = self.ring.split_at(ring_index % self.ring.len());
+        let is_usable =
+            |it: &ServerIndex| *it != origin && !self.is_suspected[it.as_usize()].load(Relaxed);
+        later.iter().chain(earlier).rev().copied().filter(is_usable).take(count).collect()
+    }
+
     /// Avoids `server` until its status shows that it works.
     pub fn suspect_server(&self, server: ServerIndex) {
         let is_suspected = self.is_suspected[server.as_usize()].clone();

@@ -1,17 +1,17 @@
 //! One request's events, from the first attempt to their outcomes.
 //!
 //! Like a real client, it sends the same signed events to another server after a failed
-//! connection, a 503 or a timeout. An attempt that timed out stays open, and the first receipt wins.
+//! connection or a 503, and to `f` more after a timeout. Earlier attempts stay open, and the first receipt wins.
 
 use super::{Session, accounts::Registration, recorder::SavedEvent};
 use crate::cluster::history::TimeMs;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rampart_client::{ClientError, ErrorCause, EventStatus};
+use rampart_client::{ClientError, ErrorCause, EventStatus, HEDGE_STEP_COUNT};
 use rampart_types::api::{BulkOutcomes, ErrorCode, MAX_WAIT_MS, Receipt, ReceiptError, SavedGroup};
 use rampart_types::{Checkpoint, Entry, EntryContent, Event, ServerIndex};
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) const MAX_WAIT: Duration = Duration::from_millis(MAX_WAIT_MS);
 /// An event that this many attempts found unavailable, and that no server may hold, is refused.
@@ -58,30 +58,64 @@ pub(super) async fn submit_events(
     let progress = Mutex::new(vec![Progress::default(); events.len()]);
     let submission = Submission { session, origin, events, is_json, progress };
     // After the timeout, the remaining events get their outcomes below.
-    _ = tokio::time::timeout(session.options.get_event_timeout(), submission.retry_until_done())
-        .await;
+    tokio::select! {
+        () = submission.retry_until_done() => {}
+        () = submission.hedge_until_done() => {}
+        () = sleep(session.options.get_event_timeout()) => {}
+    }
     for (index, progress) in submission.progress.lock().iter_mut().enumerate() {
         submission.record_missing_receipt(index, progress);
     }
 }
 
 impl Submission<'_> {
+    fn get_retry_timeout(&self) -> Duration {
+        Duration::from_millis(self.session.options.retry_timeout_ms)
+    }
+
+    fn is_done(&self) -> bool {
+        self.progress.lock().iter().all(|progress| progress.has_outcome)
+    }
+
+    /// Adds to the first retry of [`Self::retry_until_done`] as the real clients do: the number of
+    /// servers with an attempt doubles, until `hedge_server_count` have joined the first.
+    async fn hedge_until_done(&self) {
+        let step_duration = self.get_retry_timeout() / HEDGE_STEP_COUNT;
+        sleep(self.get_retry_timeout()).await;
+        let max_faulty = self.session.get_federation().committee.get_max_faulty();
+        let count = self.session.options.hedge_server_count.unwrap_or(max_faulty);
+        let repeat_attempts = async |(server, attempt_index): (ServerIndex, usize)| {
+            sleep(step_duration * attempt_index.ilog2()).await;
+            loop {
+                self.run_attempt(server).await;
+                if self.is_done() {
+                    return;
+                }
+                sleep(MAX_RETRY_DELAY).await;
+            }
+        };
+        let servers = self.session.router.list_hedge_servers(self.origin, count.saturating_sub(1));
+        let mut attempts: FuturesUnordered<_> =
+            servers.into_iter().zip(2..).map(&repeat_attempts).collect();
+        if attempts.next().await.is_none() {
+            std::future::pending().await
+        }
+    }
+
     async fn retry_until_done(&self) {
-        let (router, retry_timeout) =
-            (&self.session.router, Duration::from_millis(self.session.options.retry_timeout_ms));
-        let wait = MAX_WAIT.min(retry_timeout * WAIT_TIMEOUT_FACTOR);
+        let (router, retry_timeout) = (&self.session.router, self.get_retry_timeout());
         let mut attempts = FuturesUnordered::new();
         let mut server = router.select_first_server(self.origin);
         for attempt_index in 1u32.. {
             attempts.push(async move {
-                self.run_attempt(server, wait).await;
+                self.run_attempt(server).await;
                 attempt_index
             });
             let mut retry_at = Instant::now() + retry_timeout;
             loop {
                 tokio::select! {
                     Some(ended_index) = attempts.next() => {
-                        if self.progress.lock().iter().all(|progress| progress.has_outcome) {
+                        if self.is_done() {
                             return;
                         } else if ended_index == attempt_index {
                             let delay = RETRY_DELAY_STEP * attempt_index.saturating_sub(IMMEDIATE_RETRY_COUNT);
@@ -99,7 +133,8 @@ impl Submission<'_> {
         }
     }
 
-    async fn run_attempt(&self, server: ServerIndex, wait: Duration) {
+    async fn run_attempt(&self, server: ServerIndex) {
+        let wait = MAX_WAIT.min(self.get_retry_timeout() * WAIT_TIMEOUT_FACTOR);
         let mut indexes = Vec::new();
         for (index, progress) in self
             .progress
