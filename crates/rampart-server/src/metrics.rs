@@ -296,6 +296,7 @@ impl MetricWriter<'_> {
             ("repair_requests", "Requests for missing data", counters.repair_request_count),
             ("forwarded_events", "Events given to peers", counters.forwarded_event_count),
             ("forward_retries", "Forwards sent elsewhere", counters.forward_retry_count),
+            ("deduplicated_events", "Events already in a batch", counters.deduplicated_event_count),
             (
                 "returned_forwards",
                 "Own forwards that a relay refused",

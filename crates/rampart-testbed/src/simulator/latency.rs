@@ -18,6 +18,8 @@ const FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 pub struct LatencyReport {
     pub admitted_count: usize,
     pub refused_count: u64,
+    /// The events that a commit has ordered although they had a position, from the warm-up to the end.
+    pub duplicate_count: u64,
     /// The time from the start of the measurement to its last refusal, or zero.
     pub last_refusal_time: Duration,
     /// The quantiles 0.5, 0.99, 0.999 and 1. An event that was never served has `Duration::MAX`.
@@ -46,7 +48,7 @@ pub struct LatencyReport {
 }
 
 type CounterReader = fn(&ConsensusCounters) -> u64;
-const COUNTERS: [(&str, CounterReader); 20] = [
+const COUNTERS: [(&str, CounterReader); 21] = [
     ("follower_entry_count", |counters| counters.follower_entry_count),
     ("checked_share_count", |counters| counters.checked_share_count),
     ("supplied_coin_count", |counters| counters.supplied_coin_count),
@@ -58,6 +60,7 @@ const COUNTERS: [(&str, CounterReader); 20] = [
     ("repair_request_count", |counters| counters.repair_request_count),
     ("forwarded_event_count", |counters| counters.forwarded_event_count),
     ("forward_retry_count", |counters| counters.forward_retry_count),
+    ("deduplicated_event_count", |counters| counters.deduplicated_event_count),
     ("returned_forward_count", |counters| counters.returned_forward_count),
     ("relayed_bytes", |counters| counters.relayed_bytes),
     ("unfit_forward_count", |counters| counters.unfit_forward_count),
@@ -137,6 +140,10 @@ pub fn measure_latency(
         busiest_server_quantiles: [0.5, 0.99].map(|quantile| get_quantile(busiest, quantile)),
         admitted_count: all_latencies.len(),
         refused_count,
+        duplicate_count: (servers.iter().filter_map(|server| simulation.get_view(server)))
+            .map(|view| view.ledger.counters.duplicate_event_count)
+            .max()
+            .unwrap_or_default(),
         last_refusal_time,
         quantiles: [0.5, 0.99, 0.999, 1.0].map(|quantile| get_quantile(&all_latencies, quantile)),
         worst_server_p99: server_p99s.max().unwrap_or_default(),

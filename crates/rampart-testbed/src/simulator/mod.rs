@@ -11,6 +11,7 @@ mod control_load;
 mod convergence;
 mod driver;
 mod event_queue;
+mod failover;
 mod fault;
 mod features;
 mod injection;

@@ -72,6 +72,9 @@ pub struct Load {
     pub liar_load_start: Duration,
     /// The rate during 0.5 s of every 5 s, as a multiple of the rate in between.
     pub burst_factor: f64,
+    /// The further servers that get an event without a receipt after 5 s. Above 0, clients also move
+    /// to the next server after a crash.
+    pub hedge_server_count: usize,
 }
 
 /// Honest servers whose links stay slow until all others have converged.
@@ -243,6 +246,7 @@ impl Scenario {
                 liar_load_factor: 0,
                 liar_load_start: Duration::ZERO,
                 burst_factor: 1.0,
+                hedge_server_count: 0,
             },
             control_events_per_second: 0.0,
             has_version_proposals: false,
@@ -324,6 +328,7 @@ impl Scenario {
             liar_load_factor: 0,
             liar_load_start: Duration::ZERO,
             burst_factor: 1.0,
+            hedge_server_count: 0,
         };
     }
 

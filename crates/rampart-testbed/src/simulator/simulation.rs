@@ -70,6 +70,7 @@ pub enum Action {
     SubmitOrder,
     SubmitOwnRecords,
     Resubmit(VerifiedEvent),
+    RetryOpenEvents,
     BeginFault(usize),
     EndFault(usize, Option<RuleId>),
 }
@@ -265,6 +266,7 @@ impl Simulation {
                 self.submit_own_records()
             }
             Action::Resubmit(event) => self.resubmit_event(event),
+            Action::RetryOpenEvents => self.retry_open_events(),
             Action::BeginFault(_) | Action::EndFault(..) if self.is_healed => {}
             Action::BeginFault(index) => self.begin_fault(index)?,
             Action::EndFault(index, rule) => self.end_fault(index, rule)?,

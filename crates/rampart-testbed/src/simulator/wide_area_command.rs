@@ -39,6 +39,10 @@ pub struct WideAreaArguments {
     /// Gives every honest server the largest burst that it admits, when the measurement starts.
     #[arg(long)]
     maximal_bursts: bool,
+    /// The further servers that get an event without a receipt after 5 s. Real clients use up to
+    /// `f`. Above 0, clients also move to the next server after a crash.
+    #[arg(long, default_value_t = 0)]
+    hedge_server_count: usize,
     /// The simulated duration of the measurement.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
@@ -287,6 +291,7 @@ impl WideAreaArguments {
             liar_load_factor: self.liar_load_factor,
             liar_load_start: Duration::from_secs(self.liar_load_start_seconds.into()),
             burst_factor: self.burst_factor.into(),
+            hedge_server_count: self.hedge_server_count,
         };
         self.choose_faulty_servers(&mut scenario);
         scenario.onset_round = self.onset_round.map(Round);
@@ -439,6 +444,7 @@ pub fn run_wide_area(arguments: WideAreaArguments) -> anyhow::Result<()> {
     if report.refused_count > 0 {
         println!("last refusal: after {}", format_latency(report.last_refusal_time));
     }
+    println!("ordered again: {} events", report.duplicate_count);
     println!("latency: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}");
     println!("worst server's p99: {}", format_latency(report.worst_server_p99));
     let [p50, p99] = report.busiest_server_quantiles.map(format_latency);

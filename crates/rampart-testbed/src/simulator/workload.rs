@@ -1,5 +1,6 @@
 //! The simulated clients.
 
+use super::failover::OpenEvent;
 use super::network::{draw_exponential, draw_uniform};
 use super::scenario::choose;
 use super::simulation::Action;
@@ -34,6 +35,7 @@ pub struct Workload {
     next_nonce: u64,
     pub is_stopped: bool,
     pub obligations: Vec<Obligation>,
+    pub(super) open_events: Vec<OpenEvent>,
     pub refused_count: u64,
     pub last_refused_at: Duration,
 }
@@ -53,6 +55,7 @@ impl Workload {
             next_nonce: 0,
             is_stopped: false,
             obligations: Vec::new(),
+            open_events: Vec::new(),
             refused_count: 0,
             last_refused_at: Duration::ZERO,
         }
@@ -154,7 +157,10 @@ impl Simulation {
             let liar = self.scenario.liars.keys().copied().choose(&mut self.workload.random);
             liar.and_then(|liar| self.submit_event(liar));
         }
-        let event = self.submit_event(server);
+        let event = match load.hedge_server_count > 0 {
+            true => self.submit_with_failover(server),
+            false => self.submit_event(server),
+        };
         if event.is_none() {
             self.workload.refused_count += 1;
             self.workload.last_refused_at = now;
@@ -180,15 +186,19 @@ impl Simulation {
         }
     }
 
-    fn is_admitting(&self, server: ServerIndex) -> bool {
+    pub(super) fn is_admitting(&self, server: ServerIndex) -> bool {
         self.servers[server.as_usize()].pause_count == 0
             && self.get_view(server).is_some_and(|view| view.consensus.admission == Admission::Open)
     }
 
-    fn admit_event(&mut self, server: ServerIndex, event: VerifiedEvent) {
+    pub(super) fn push_event(&mut self, server: ServerIndex, event: VerifiedEvent) {
         tracing::trace!(time = ?self.get_time(), %server, ?event, "admit");
         self.add_work(server, super::processor::Work::Admission);
-        self.push_consensus_input(server, ConsensusInput::Submit(vec![event.clone()]));
+        self.push_consensus_input(server, ConsensusInput::Submit(vec![event]));
+    }
+
+    fn admit_event(&mut self, server: ServerIndex, event: VerifiedEvent) {
+        self.push_event(server, event.clone());
         let submitted_at = self.get_time();
         self.workload.obligations.push(Obligation { server, event, submitted_at });
     }

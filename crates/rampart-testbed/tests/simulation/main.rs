@@ -26,6 +26,7 @@ mod puppet;
 mod queues;
 mod restarts;
 mod resumes;
+mod retries;
 mod returns_beside_liars;
 mod round_intervals;
 mod round_trips;

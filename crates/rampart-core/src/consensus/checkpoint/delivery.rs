@@ -5,7 +5,7 @@ use crate::consensus::availability::Availability;
 use crate::consensus::committer::OrderedCommit;
 use crate::consensus::common::{ConsensusOutput, Effects};
 use crate::protocol::LedgerRequest;
-use rampart_types::{Batch, Checkpoint, CommitIndex, ServerIndex};
+use rampart_types::{Batch, Checkpoint, CommitIndex, Round, ServerIndex};
 use std::collections::VecDeque;
 
 /// The number of commits that the ledger may have queued.
@@ -36,7 +36,7 @@ impl Delivery {
         &mut self,
         effects: &mut Effects,
         store: &Availability,
-        mut observe_delivery: impl FnMut(ServerIndex, &Batch),
+        mut observe_delivery: impl FnMut(CommitIndex, (Round, ServerIndex), &Batch),
         executed_index: CommitIndex,
     ) {
         let mut is_ready = |(commit, _): &mut (OrderedCommit, _)| {
@@ -56,7 +56,7 @@ impl Delivery {
                 .filter_map(|ordered| store.get_batch(&ordered.header).cloned())
                 .collect();
             for (ordered, batch) in ordered.iter().zip(&batches) {
-                observe_delivery(ordered.author, batch);
+                observe_delivery(commit.index, (ordered.round, ordered.author), batch);
             }
             let commit = commit.into_commit(batches, own_vertex_created_at);
             effects.push(ConsensusOutput::Ledger(LedgerRequest::Execute(Box::new(commit))));

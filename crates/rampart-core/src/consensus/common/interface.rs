@@ -247,6 +247,8 @@ pub struct ConsensusCounters {
     pub repair_request_count: u64,
     pub forwarded_event_count: u64,
     pub forward_retry_count: u64,
+    /// Own events that left the queue because a batch already held them.
+    pub deduplicated_event_count: u64,
     /// Own forwards that a relay has refused.
     pub returned_forward_count: u64,
     /// The size of the peers' forwards that this server has accepted.

@@ -61,6 +61,7 @@ impl Consensus {
             && self.load_meter.are_peers_congested();
         let avoided = if is_overload_general { view.get_other_servers() } else { avoided };
         self.forwarder.forward_excess(view, effects, &mut self.mempool, avoided);
+        self.forwarder.await_batches(view, effects, &mut self.mempool);
         let (unproposed_bytes, late_bytes) = self.forwarder.count_unproposed_bytes();
         self.mempool.update_admission(view, unproposed_bytes, late_bytes);
     }
@@ -68,6 +69,7 @@ impl Consensus {
     /// Releases the own events among the downloaded `event_ids`, which no commit delivers, and those that
     /// have expired at `log_size`.
     pub(super) fn release_downloaded(&mut self, event_ids: Vec<EventId>, log_size: Position) {
+        self.forwarder.await_batches(&self.view, &mut self.effects, &mut self.mempool);
         if !self.mempool.has_own_events() && !self.forwarder.is_busy() {
             return;
         }

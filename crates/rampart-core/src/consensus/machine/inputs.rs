@@ -282,6 +282,11 @@ impl Consensus {
             self.mempool.expire_batches(checkpoint.gc_round);
         }
         self.mempool.observe_stored(checkpoint.commit_index);
+        self.mempool.duplicates.index.observe_stored(
+            checkpoint.commit_index,
+            state.resume_state.round,
+            self.view.get_base_round(),
+        );
         self.delivery.skip_to(checkpoint);
         self.observe_stored_freshness(checkpoint);
         self.stored = StoredCommit {

@@ -89,7 +89,10 @@ impl Consensus {
     }
 
     fn order_commits(&mut self) {
+        // A wait must be registered before the delivery of its batch.
+        self.forwarder.await_batches(&self.view, &mut self.effects, &mut self.mempool);
         for (round, author, batch) in self.batches.take_newly_available() {
+            self.mempool.duplicates.index.add_batch((round, author), &batch, None);
             self.forwarder.observe_proposal(&self.view, &mut self.mempool, round, author, &batch);
         }
         let federation = self.view.context.federation.clone();
@@ -125,7 +128,10 @@ impl Consensus {
         self.delivery.deliver_commits(
             &mut self.effects,
             &self.batches,
-            |author, batch| self.forwarder.observe_delivery(author, batch),
+            |commit_index, slot @ (_, author), batch| {
+                self.mempool.duplicates.index.add_batch(slot, batch, Some(commit_index));
+                self.forwarder.observe_delivery(author, batch)
+            },
             self.certifier.get_executed_index(),
         );
     }

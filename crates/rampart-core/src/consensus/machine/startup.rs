@@ -37,7 +37,6 @@ impl Consensus {
             attestations: Attestations::new(committee, &wal.records),
             batches: Availability::new(&config, &context.federation, || random.next_u64()),
             batch_pauses: Default::default(),
-            mempool: Mempool::new(&config, &context.federation),
             link_rates: LinkRates::new(&config, &context.federation),
             forwarder: Forwarder::new(committee, || random.next_u64()),
             relay: Relay::new(committee),
@@ -56,6 +55,7 @@ impl Consensus {
             has_abandoned_batches: false,
             own_vertex_lag: 0,
             freshness: Freshness::new(context.own_index, committee.get_quorum(), random.next_u64()),
+            mempool: Mempool::new(&config, &context.federation, random.next_u64()),
             first_own_commit: None,
             downlink: DownlinkMeter::new(committee, config.upload_bytes_per_second),
             schedule: Schedule {

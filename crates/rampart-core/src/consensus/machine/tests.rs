@@ -15,6 +15,7 @@ mod batch_pauses;
 mod checkpoint_shares;
 mod coins;
 mod disk_copies;
+mod duplicates;
 mod equivocation;
 mod full_uplinks;
 mod invalid_shares;

@@ -27,8 +27,11 @@ const ACKNOWLEDGEMENT_ROUNDS: u32 = 6;
 /// The range of that target. Its end keeps an admitted event within the 5 s of P4.
 const ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
     [Duration::from_millis(600), Duration::from_millis(1200)];
-/// The limit to which the target of storage follows the measured rounds.
-const MAX_SLOW_ROUND_DELAY: Duration = Duration::from_millis(2000);
+/// The limit to which the target of storage follows the measured rounds. A target below the delay
+/// of an empty pipeline shrinks the window in every period, although smaller batches gain nothing.
+const MAX_SLOW_ROUND_DELAY: Duration = Duration::from_millis(4000);
+/// The same while this server is short of CPU time, so that the load probably slows the rounds.
+const MAX_LOADED_ROUND_DELAY: Duration = Duration::from_millis(2000);
 /// The target delay from a proposal to the storage of its commit, as a multiple of that target.
 const STORAGE_DELAY_FACTOR: u32 = 3;
 /// The configured rounds of the genesis rate that the storage window allows at first. Fsyncs and
@@ -280,14 +283,16 @@ impl BatchController {
         // An attack can slow all rounds, and smaller batches would not shorten them.
         let recent_delay = self.measure_recent_rounds(view);
         let unloaded_delay = compute_target_delay(view.timing.get_unloaded_round_duration());
-        let slow_delay = recent_delay.min(MAX_SLOW_ROUND_DELAY);
+        let is_loaded = view.timing.get_round_interval() > view.timing.get_config().round_interval;
+        let slow_delay =
+            recent_delay.min(if is_loaded { MAX_LOADED_ROUND_DELAY } else { MAX_SLOW_ROUND_DELAY });
         self.unacknowledged.advance_to(
             self.get_time(),
             unloaded_delay.max(recent_delay),
             get_initial_bytes(usual_delay.max(slow_delay)),
         );
 
-        // The load can slow them too, so this window follows them only as far as P4 allows, and
+        // The load can slow them too, so this window follows them only up to a limit, and
         // not for the time that they wait for this server's disk.
         let slow_delay = slow_delay.mul_f64(1.0 - self.writing_share);
         let storage_delay =

@@ -9,9 +9,17 @@ use std::collections::VecDeque;
 pub struct QueuedEvent {
     pub event: Event,
     pub admitted_at: Timestamp,
+    /// Whether a batch or a relay has been too late with it. It then waits for no peer's batch, so
+    /// faulty authors delay it that way only once.
+    pub has_timed_out: bool,
 }
 
 impl QueuedEvent {
+    /// Returns an event that has not timed out.
+    pub fn new(event: Event, admitted_at: Timestamp) -> Self {
+        Self { event, admitted_at, has_timed_out: false }
+    }
+
     /// Returns the size of the event in a batch.
     pub fn get_size(&self) -> usize {
         self.event.as_bytes().len()
@@ -65,21 +73,28 @@ impl EventQueue {
     }
 
     /// Removes the events from `index` on that fit `target_bytes`. If the first alone is larger,
-    /// removes it provided that it fits `max_bytes`.
+    /// removes it provided that it fits `max_bytes`. Those among them that `try_divert` accepts are
+    /// neither counted nor returned.
     pub fn take_events(
         &mut self,
         index: usize,
         target_bytes: usize,
         max_bytes: usize,
+        mut try_divert: impl FnMut(&QueuedEvent) -> bool,
     ) -> Vec<QueuedEvent> {
-        let (mut end_index, mut byte_count) = (index, 0);
-        for size in self.events.range(index..).map(QueuedEvent::get_size) {
-            if byte_count + size > if byte_count == 0 { max_bytes } else { target_bytes } {
-                break;
+        let (mut is_taken, mut byte_count) = (Vec::new(), 0);
+        for queued in self.events.range(index..) {
+            let (size, is_diverted) = (queued.get_size(), try_divert(queued));
+            if !is_diverted {
+                if byte_count + size > if byte_count == 0 { max_bytes } else { target_bytes } {
+                    break;
+                }
+                byte_count += size;
             }
-            (end_index, byte_count) = (end_index + 1, byte_count + size);
+            self.byte_count -= size;
+            is_taken.push(!is_diverted);
         }
-        self.byte_count -= byte_count;
-        self.events.drain(index..end_index).collect()
+        let events = self.events.drain(index..index + is_taken.len()).zip(is_taken);
+        events.filter_map(|(queued, is_taken)| is_taken.then_some(queued)).collect()
     }
 }

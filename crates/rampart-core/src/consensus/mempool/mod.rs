@@ -2,6 +2,8 @@
 
 mod admission;
 mod batch_controller;
+mod batch_index;
+mod duplicates;
 mod event_queue;
 mod handover;
 mod link_rates;
@@ -12,6 +14,8 @@ mod verification_backlog;
 mod window;
 
 pub use admission::MAX_QUEUED_BYTES;
+pub use batch_index::IndexedBatch;
+pub use duplicates::DuplicateFilter;
 pub use event_queue::QueuedEvent;
 pub use link_rates::LinkRates;
 pub use recent_bytes::RecentBytes;
@@ -65,6 +69,7 @@ pub enum ForwardPriority {
 pub struct Mempool {
     /// Indexed by [`Attempt`].
     queues: [EventQueue; 2],
+    pub duplicates: DuplicateFilter,
     admission: AdmissionLimit,
     /// The size of all events from clients since the start.
     submitted_bytes: u64,
@@ -80,10 +85,11 @@ pub struct Mempool {
 }
 
 impl Mempool {
-    /// Returns an empty mempool.
-    pub fn new(config: &ConsensusConfig, federation: &Federation) -> Self {
+    /// Returns an empty mempool. `hash_seed` is secret.
+    pub fn new(config: &ConsensusConfig, federation: &Federation, hash_seed: u64) -> Self {
         Self {
             queues: Default::default(),
+            duplicates: DuplicateFilter::new(hash_seed),
             admission: AdmissionLimit::default(),
             submitted_bytes: 0,
             relayed: VecDeque::new(),
@@ -98,9 +104,9 @@ impl Mempool {
     /// Queues events from clients.
     pub fn submit_events(&mut self, view: &View, events: Vec<VerifiedEvent>) {
         self.submitted_bytes += events.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>();
-        let to_queued =
-            |event: VerifiedEvent| QueuedEvent { event: (*event).clone(), admitted_at: view.now };
-        self.queues[Attempt::First as usize].insert_all(events.into_iter().map(to_queued));
+        let events = events.iter().map(|event| QueuedEvent::new(Event::clone(event), view.now));
+        let new_events = events.filter(|queued| !self.duplicates.try_divert(queued));
+        self.queues[Attempt::First as usize].insert_all(new_events);
     }
 
     /// Returns the oldest event of one queue behind at least `skipped_bytes` of others, and its index.
@@ -113,13 +119,15 @@ impl Mempool {
     }
 
     /// Removes events of one queue for a relay: that at `index`, and the next ones up to `max_bytes`.
+    /// The result is empty if batches hold them all.
     pub fn take_events(
         &mut self,
         attempt: Attempt,
         index: usize,
         max_bytes: usize,
     ) -> Vec<QueuedEvent> {
-        self.queues[attempt as usize].take_events(index, max_bytes, usize::MAX)
+        let try_divert = |queued: &_| self.duplicates.try_divert(queued);
+        self.queues[attempt as usize].take_events(index, max_bytes, usize::MAX, try_divert)
     }
 
     /// Takes back events that a relay has refused or failed. Those that are too late anyway take
@@ -394,7 +402,9 @@ impl Mempool {
         for queue in self.queues.iter_mut().filter(|_| self.relayed.is_empty()) {
             if byte_count < target_bytes {
                 let events =
-                    queue.take_events(0, target_bytes - byte_count, max_bytes - byte_count);
+                    queue.take_events(0, target_bytes - byte_count, max_bytes - byte_count, |it| {
+                        self.duplicates.try_divert(it)
+                    });
                 byte_count += events.iter().map(QueuedEvent::get_size).sum::<usize>();
                 own_events.extend(events);
             }
@@ -449,7 +459,8 @@ impl Mempool {
     /// If this server's vertices always arrive below the GC round, no proposal succeeds. So the
     /// events are also queued once more, as overdue ones, which go to relays.
     pub fn expire_batches(&mut self, gc_round: Round) {
-        let to_queued = |event| QueuedEvent { event, admitted_at: Timestamp::ZERO };
+        let to_queued =
+            |event| QueuedEvent { event, admitted_at: Timestamp::ZERO, has_timed_out: true };
         let events =
             self.own_batches.expire_proposals(gc_round, self.gc_depth).into_iter().map(to_queued);
         self.queues[Attempt::Retry as usize].insert_all(events);

@@ -5,8 +5,8 @@
 
 use super::relay_table::{MIN_FORWARDING_ROUND, get_forwarding_round};
 use crate::Timestamp;
-use crate::consensus::{common::View, mempool::QueuedEvent};
-use rampart_types::{Batch, Round, ServerIndex, ServerSet};
+use crate::consensus::{common::View, mempool::IndexedBatch, mempool::QueuedEvent};
+use rampart_types::{Batch, BatchHeader, Round, ServerIndex, ServerSet};
 
 /// The rounds after the sending within which a relay must propose the events.
 const PROPOSAL_ROUNDS: u64 = 3;
@@ -34,11 +34,30 @@ pub(super) struct Forward {
     pub progress: Progress,
     /// The relay's last round that may propose the events. It is known a round trip after `sent_at`.
     pub due_round: Option<Round>,
+    /// The batch that already held the events, so that none was sent. Its author is no relay.
+    pub awaited_batch: Option<BatchHeader>,
 }
 
 impl Forward {
+    /// Returns a wait for `batch`, without events.
+    pub fn from_batch(view: &View, batch: IndexedBatch) -> Self {
+        Self {
+            events: Vec::new(),
+            size: 0,
+            is_overdue: false,
+            sent_at: view.now,
+            sent_round: batch.round,
+            progress: Progress::Proposed(batch.round),
+            due_round: None,
+            awaited_batch: Some(batch.header),
+        }
+    }
+
     /// An honest relay keeps the events of one message together and in order.
     pub fn is_contained_in(&self, batch: &Batch) -> bool {
+        if let Some(header) = self.awaited_batch {
+            return header == batch.header;
+        }
         let ids = self.events.iter().map(|queued| queued.event.get_id());
         let mut windows = batch.events.windows(self.events.len());
         windows.any(|window| window.iter().map(|event| event.get_id()).eq(ids.clone()))
@@ -75,7 +94,7 @@ impl Forward {
     pub fn is_late(&self, view: &View, settled_round: Round, stored_round: Round) -> bool {
         let last_proposal_round = self.sent_round + PROPOSAL_ROUNDS;
         let min_timeout = get_forwarding_round(view) * (PROPOSAL_ROUNDS as u32 + 1);
-        self.sent_at + min_timeout <= view.now
+        (self.awaited_batch.is_some() || self.sent_at + min_timeout <= view.now)
             && match self.progress {
                 Progress::Sent => settled_round > last_proposal_round,
                 Progress::Proposed(round) => {

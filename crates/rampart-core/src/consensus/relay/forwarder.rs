@@ -134,8 +134,24 @@ impl Forwarder {
                     self.relays.select_relay(view, candidates, attempt, queued.get_size())
             {
                 let events = mempool.take_events(attempt, index, max_bytes);
-                self.send_forward(view, effects, relay, events);
+                if !events.is_empty() {
+                    self.send_forward(view, effects, relay, events);
+                }
             }
+        }
+    }
+
+    /// Lets the events that `mempool` has found in undelivered batches wait as if their authors were relays.
+    pub fn await_batches(&mut self, view: &View, effects: &mut Effects, mempool: &mut Mempool) {
+        for (batch, queued) in mempool.duplicates.take_diverted(&mut effects.counters) {
+            let is_awaiting = |(_, it): &(_, &Forward)| it.awaited_batch == Some(batch.header);
+            let known_key = self.forwards.range(get_keys(batch.author)).find(is_awaiting);
+            let key = known_key.map(|(key, _)| *key).unwrap_or_else(|| {
+                self.next_forward_id = self.next_forward_id.wrapping_add(1);
+                (batch.author, self.next_forward_id.wrapping_sub(1))
+            });
+            let forward = self.forwards.entry(key).or_insert(Forward::from_batch(view, batch));
+            forward.events.push(queued);
         }
     }
 
@@ -196,8 +212,16 @@ impl Forwarder {
         let (sent_at, sent_round) = (view.now, view.get_base_round());
         let is_overdue = age > get_forwarding_round(view) * OVERDUE_ROUNDS;
         let (progress, due_round) = (Progress::Sent, None);
-        let forward =
-            Forward { events, size, is_overdue, sent_at, sent_round, progress, due_round };
+        let forward = Forward {
+            events,
+            size,
+            is_overdue,
+            sent_at,
+            sent_round,
+            progress,
+            due_round,
+            awaited_batch: None,
+        };
         self.unproposed.add_forward(&forward);
         self.forwards.insert((relay, forward_id), forward);
     }
@@ -210,7 +234,10 @@ impl Forwarder {
         mempool: &mut Mempool,
         key: ForwardKey,
     ) {
-        let Some(forward) = self.forwards.remove(&key) else { return };
+        let is_sent = |_: &_, forward: &mut Forward| forward.awaited_batch.is_none();
+        let Some((_, forward)) = self.forwards.extract_if(key..=key, is_sent).next() else {
+            return;
+        };
         effects.counters.returned_forward_count += 1;
         self.take_back(view, mempool, key.0, forward);
     }
@@ -264,7 +291,9 @@ impl Forwarder {
     }
 
     fn complete_forward(&mut self, relay: ServerIndex, forward: &Forward) {
-        self.relays.observe_confirmation(relay, forward.sent_at);
+        if forward.awaited_batch.is_none() {
+            self.relays.observe_confirmation(relay, forward.sent_at);
+        }
         if forward.progress == Progress::Sent {
             self.relays.observe_proposal(relay, forward.size);
             self.unproposed.remove_forward(forward);
@@ -303,7 +332,9 @@ impl Forwarder {
                 && view.dag.count_acknowledgers(round, *relay) >= quorum
             {
                 forward.progress = Progress::Acknowledged(view.get_base_round() + 1);
-                self.relays.observe_confirmation(*relay, forward.sent_at);
+                if forward.awaited_batch.is_none() {
+                    self.relays.observe_confirmation(*relay, forward.sent_at);
+                }
             }
             // A majority's batch lacks only slow servers' acknowledgements, which a retry would need too.
             let settled_round = match forward.progress {
@@ -319,7 +350,12 @@ impl Forwarder {
                 || forward.is_late(view, settled_round, stored_round)
                 || extra_rounds == 0 && forward.detect_omission(view, *relay, &get_available)
         };
-        for ((relay, _), forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
+        for ((relay, _), mut forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
+            forward.events.iter_mut().for_each(|queued| queued.has_timed_out = true);
+            if forward.awaited_batch.is_some() {
+                mempool.requeue_events(view, forward.events);
+                continue;
+            }
             effects.counters.forward_retry_count += 1;
             if self.mode == OriginMode::Follower {
                 let events = forward.events.iter().map(|it| it.event.clone()).collect();

@@ -16,7 +16,7 @@ fn start_server(fixture: &Fixture) -> Consensus {
     let Consensus { mempool, view, effects, .. } = &mut server;
     let upload_bytes_per_second = UPLOAD_BYTES_PER_SECOND as u64;
     let config = ConsensusConfig { upload_bytes_per_second, ..view.timing.get_config().clone() };
-    *mempool = Mempool::new(&config, &view.context.federation);
+    *mempool = Mempool::new(&config, &view.context.federation, 0);
     view.now = Duration::from_secs(10);
     for _ in 0..30 {
         assert!(mempool.take_batch(view, effects, Round(1)).is_none());

@@ -68,7 +68,7 @@ fn the_large_batch_after_a_pause_is_proposed_again_in_short_rounds() {
     let Consensus { view, effects, .. } = &mut fixture.start_server(Vec::new());
     let config =
         ConsensusConfig { upload_bytes_per_second: 1_000_000, ..view.timing.get_config().clone() };
-    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation);
+    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation, 0);
     view.now = QUEUED_AT;
     assert!(mempool.take_batch(view, effects, Round(1)).is_none());
     mempool.submit_events(view, vec![fixture.sign_event(); 2000]);
@@ -89,7 +89,7 @@ fn a_forward_that_was_accepted_after_a_pause_is_proposed_in_short_rounds() {
     let Consensus { view, effects, .. } = &mut fixture.start_server(Vec::new());
     let config =
         ConsensusConfig { upload_bytes_per_second: 625_000, ..view.timing.get_config().clone() };
-    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation);
+    let mut mempool = crate::consensus::mempool::Mempool::new(&config, &view.context.federation, 0);
     view.now = QUEUED_AT;
     assert!(mempool.take_batch(view, effects, Round(1)).is_none());
     view.now += Duration::from_millis(1300);
