@@ -4,7 +4,8 @@
 //! A bit stream holds the numbers and the server sets. The fixed-size fields follow it, and the batch
 //! header comes last, so that a sender can cut it off.
 
-use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
+use super::bit_reader::BitReader;
+use bitstream_io::{BitWrite, BitWriter, LittleEndian};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
     BatchHeader, COMPRESSED_SHARE_BYTES, ConfigurationNumber, Digest, EdgeGroup, MAX_GC_DEPTH,
@@ -65,17 +66,16 @@ pub(super) fn write_vertex(
 
 /// Decodes a vertex up to its batch header, and advances `input` to there.
 pub(super) fn read_vertex(input: &mut &[u8]) -> io::Result<PartialVertex> {
-    let mut bits = BitReader::endian(&mut *input, LittleEndian);
-    let configuration_number = ConfigurationNumber(bits.read_unsigned_vbr::<4, _>()?);
-    let round = Round(bits.read_unsigned_vbr::<8, _>()?);
-    let author = ServerIndex(bits.read_unsigned_vbr::<6, _>()?);
-    let index_count = check_limit(bits.read_unsigned_vbr::<6, _>()?, MAX_INDEX_COUNT, "indexes")?;
-    let group_count =
-        check_limit(bits.read_unsigned_vbr::<3, _>()?, MAX_GC_DEPTH as u32, "edge groups")?;
+    let mut bits = BitReader::new(input);
+    let configuration_number = ConfigurationNumber(bits.read_varint(4)?);
+    let round = Round(bits.read_varint(8)?);
+    let author = ServerIndex(bits.read_varint(6)?);
+    let index_count = check_limit(bits.read_varint(6)?, MAX_INDEX_COUNT, "indexes")?;
+    let group_count = check_limit(bits.read_varint(3)?, MAX_GC_DEPTH as u32, "edge groups")?;
     let mut edges = Vec::with_capacity(group_count as usize);
     for _ in 0..group_count {
         edges.push(EdgeGroup {
-            depth: bits.read_unsigned_vbr::<3, _>()?,
+            depth: bits.read_varint(3)?,
             parents: read_set(&mut bits, index_count)?,
             unacknowledged: read_set(&mut bits, index_count)?,
             parents_digest: Digest::default(),
@@ -83,7 +83,8 @@ pub(super) fn read_vertex(input: &mut &[u8]) -> io::Result<PartialVertex> {
     }
     let suspected = read_set(&mut bits, index_count)?;
     let (has_share_suffix, has_day_certificate, has_batch) =
-        (bits.read_bit()?, bits.read_bit()?, bits.read_bit()?);
+        (bits.read_bit(), bits.read_bit(), bits.read_bit());
+    *input = bits.get_remaining_bytes()?;
 
     for group in &mut edges {
         group.parents_digest = Digest::deserialize(input)?;
@@ -133,15 +134,14 @@ fn write_set(bits: &mut impl BitWrite, set: &ServerSet, index_count: u32) -> io:
     Ok(())
 }
 
-fn read_set(bits: &mut impl BitRead, index_count: u32) -> io::Result<ServerSet> {
-    let is_complement = bits.read_bit()?;
-    let listed_count = check_limit(bits.read_unsigned_vbr::<4, _>()?, index_count, "set members")?;
+fn read_set(bits: &mut BitReader, index_count: u32) -> io::Result<ServerSet> {
+    let is_complement = bits.read_bit();
+    let listed_count = check_limit(bits.read_varint(4)?, index_count, "set members")?;
     let mut listed = ServerSet::EMPTY;
     if listed_count > 0 {
         let (bit_count, mut next_index) = (compute_rice_parameter(listed_count, index_count), 0);
         for _ in 0..listed_count {
-            let quotient = bits.read_unary::<1>()?.min(index_count);
-            let gap = quotient << bit_count | bits.read_unsigned_var::<u32>(bit_count)?;
+            let gap = bits.read_rice_code(bit_count)?.min(index_count.into()) as u32;
             next_index = check_limit(next_index + gap + 1, index_count, "indexes in a set")?;
             listed.insert(ServerIndex(next_index as u16 - 1));
         }
@@ -149,6 +149,7 @@ fn read_set(bits: &mut impl BitRead, index_count: u32) -> io::Result<ServerSet> 
     Ok(if is_complement { ServerSet::from_prefix(index_count as usize) - listed } else { listed })
 }
 
+#[inline]
 fn check_limit(count: u32, max_count: u32, item_name: &str) -> io::Result<u32> {
     if count > max_count {
         let message = format!("found {count} {item_name}; the limit is {max_count}");

@@ -1,5 +1,6 @@
 //! Stateless definitions: peer messages, log records, and the messages between the two machines.
 
+mod bit_reader;
 mod compact_vertex;
 mod consensus_message;
 mod fork_proof;
