@@ -2,7 +2,7 @@
 
 use super::{
     GenesisKeyError, InvalidShares, QuorumError, QuorumVerifier, ShareSubject, Verifier, bls,
-    ed25519::{SignatureBackend, SignedMessage, find_invalid_signatures, is_strong_key},
+    ed25519::{KnownKeys, SignatureBackend, SignedMessage, find_invalid_signatures, is_strong_key},
     invalid_shares::find_valid_signers,
     lagrange::interpolate_signature,
     messages::{VERTEX_TAG, build_coin_message, build_digest_message},
@@ -16,7 +16,7 @@ use blst::{
     min_sig::{AggregatePublicKey, PublicKey, Signature},
 };
 use std::collections::{HashMap, hash_map::Entry};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 /// Verifies signatures against the keys of one configuration.
 pub struct FederationVerifier {
@@ -27,6 +27,8 @@ pub struct FederationVerifier {
     /// The certificate keys of every configuration that has been verified against.
     decoded_keys: Mutex<HashMap<BlsPublicKey, PublicKey>>,
     signature_backend: SignatureBackend,
+    /// Prepared for the first vertices, because clients and mirrors verify none.
+    identity_keys: OnceLock<KnownKeys>,
 }
 
 impl FederationVerifier {
@@ -51,12 +53,13 @@ impl FederationVerifier {
             coin_public_key,
             decoded_keys,
             signature_backend: SignatureBackend::default(),
+            identity_keys: OnceLock::new(),
         })
     }
 
     /// Replaces the default backend for Ed25519 batches.
     pub fn with_signature_backend(self, signature_backend: SignatureBackend) -> Self {
-        Self { signature_backend, ..self }
+        Self { signature_backend, identity_keys: OnceLock::new(), ..self }
     }
 
     /// Returns the keys of `signers`, or `None` if one is not a curve point.
@@ -130,7 +133,14 @@ impl Verifier for FederationVerifier {
             );
             SignedMessage::new(author.identity_key.0, *vertex.get_signature(), message)
         });
-        find_invalid_signatures(self.signature_backend, VERTEX_TAG, &items.collect::<Vec<_>>())
+        let keys = self.identity_keys.get_or_init(|| {
+            let members = self.federation.configuration.members.iter();
+            KnownKeys::new(
+                self.signature_backend,
+                &Vec::from_iter(members.map(|it| it.identity_key.0)),
+            )
+        });
+        find_invalid_signatures(self.signature_backend, keys, VERTEX_TAG, &Vec::from_iter(items))
     }
 
     fn find_invalid_events(&self, events: &[&Event]) -> Vec<usize> {
@@ -144,8 +154,12 @@ impl Verifier for FederationVerifier {
             let message = event.build_message(&self.federation.id);
             items.push(SignedMessage::new(header.account.0, event.get_signature(), message));
         }
-        let mut invalid_indexes =
-            find_invalid_signatures(self.signature_backend, EVENT_NAMESPACE, &items);
+        let mut invalid_indexes = find_invalid_signatures(
+            self.signature_backend,
+            &KnownKeys::None,
+            EVENT_NAMESPACE,
+            &items,
+        );
         invalid_indexes.extend(weak_key_indexes);
         invalid_indexes.sort_unstable();
         invalid_indexes.dedup();

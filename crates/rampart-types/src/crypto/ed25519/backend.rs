@@ -2,7 +2,7 @@
 
 use super::SignedMessage;
 #[cfg(target_arch = "x86_64")]
-use super::vector::{self, Avx2, Avx512, Field};
+use super::vector::{self, Avx2, Avx512, Field, KeyTable};
 #[cfg(target_arch = "x86_64")]
 use commonware_codec::Encode;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -15,6 +15,9 @@ use std::fmt;
 /// `ed25519-zebra` is faster for smaller batches, because it spreads one doubling over four lanes.
 #[cfg(target_arch = "x86_64")]
 const MIN_AVX2_BATCH_SIZE: usize = 9;
+/// The same limit with [`KnownKeys`].
+#[cfg(target_arch = "x86_64")]
+const MIN_AVX2_TABLE_BATCH_SIZE: usize = 4;
 
 /// The name of a [`SignatureBackend`], which this CPU may not support.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +106,7 @@ impl SignatureBackend {
         coefficient_rng: &mut ChaCha20Rng,
     ) -> bool {
         #[cfg(target_arch = "x86_64")]
-        let prefix = [&namespace.len().encode(), namespace].concat();
+        let prefix = build_prefix(namespace);
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             Implementation::Avx512(field) => {
@@ -133,6 +136,52 @@ impl SignatureBackend {
                 },
                 &Sequential,
             ),
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn build_prefix(namespace: &[u8]) -> Vec<u8> {
+    [&namespace.len().encode(), namespace].concat()
+}
+
+/// What a backend precomputes for keys that sign many small batches. It affects only speed.
+pub(in crate::crypto) enum KnownKeys {
+    None,
+    #[cfg(target_arch = "x86_64")]
+    Avx512(KeyTable<Avx512>),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(KeyTable<Avx2>),
+}
+
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+impl KnownKeys {
+    /// Takes about 25 µs for each of `keys`.
+    pub fn new(backend: SignatureBackend, keys: &[[u8; 32]]) -> Self {
+        match backend.0 {
+            #[cfg(target_arch = "x86_64")]
+            Implementation::Avx512(field) => Self::Avx512(KeyTable::new(field, keys)),
+            #[cfg(target_arch = "x86_64")]
+            Implementation::Avx2(field) => Self::Avx2(KeyTable::new(field, keys)),
+            Implementation::Commonware => Self::None,
+        }
+    }
+
+    /// Returns the result of [`SignatureBackend::verify_batch`], unless a key is unknown or that is faster.
+    pub(super) fn verify_batch<const N: usize>(
+        &self,
+        namespace: &[u8],
+        batch: &[SignedMessage<[u8; N]>],
+        rng: &mut ChaCha20Rng,
+    ) -> Option<bool> {
+        match self {
+            Self::None => None,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(table) => table.verify_batch(&build_prefix(namespace), batch, rng),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(_) if batch.len() < MIN_AVX2_TABLE_BATCH_SIZE => None,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(table) => table.verify_batch(&build_prefix(namespace), batch, rng),
         }
     }
 }

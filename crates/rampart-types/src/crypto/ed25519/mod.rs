@@ -8,6 +8,7 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 
+pub(super) use backend::KnownKeys;
 pub use backend::{BackendName, SignatureBackend, UnsupportedBackend};
 
 use super::search::{find_invalid_indexes, split_range};
@@ -73,13 +74,15 @@ impl<M: AsRef<[u8]>> SignedMessage<M> {
 /// Returns the ascending indexes of the `items` whose signature is invalid.
 pub(super) fn find_invalid_signatures<const N: usize>(
     backend: SignatureBackend,
+    known_keys: &KnownKeys,
     namespace: &[u8],
     items: &[SignedMessage<[u8; N]>],
 ) -> Vec<usize> {
     let mut coefficient_rng = derive_coefficient_rng(namespace, items);
     let mut is_valid = |range: Range<usize>| match &items[range] {
         [item] => item.is_valid(namespace),
-        batch => backend.verify_batch(namespace, batch, &mut coefficient_rng),
+        batch => (known_keys.verify_batch(namespace, batch, &mut coefficient_rng))
+            .unwrap_or_else(|| backend.verify_batch(namespace, batch, &mut coefficient_rng)),
     };
     split_range(0..items.len(), items.len().div_ceil(MAX_BATCH_SIZE))
         .flat_map(|batch| find_invalid_indexes(batch, backend.get_min_batch_size(), &mut is_valid))

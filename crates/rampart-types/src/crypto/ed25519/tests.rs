@@ -13,6 +13,37 @@ fn list_backends() -> Vec<SignatureBackend> {
     BackendName::list_supported().map(|(_, backend)| backend).collect()
 }
 
+type Item = SignedMessage<[u8; 1]>;
+
+/// Returns the table of the distinct keys of `items`.
+fn prepare_keys(backend: SignatureBackend, items: &[Item]) -> KnownKeys {
+    let keys = BTreeSet::from_iter(items.iter().map(|item| item.key));
+    KnownKeys::new(backend, &Vec::from_iter(keys))
+}
+
+/// Returns the verdict of `backend`, and checks that a table of the keys gives the same one.
+fn verify_batch(backend: SignatureBackend, items: &[Item], rng: &mut ChaCha20Rng) -> bool {
+    let (is_valid, keys) =
+        (backend.verify_batch(NAMESPACE, items, rng), prepare_keys(backend, items));
+    let has_table = !matches!(keys, KnownKeys::None)
+        && items.iter().all(|item| CompressedEdwardsY(item.key).decompress().is_some());
+    match keys.verify_batch(NAMESPACE, items, rng) {
+        Some(actual) => assert_eq!(actual, is_valid, "{backend:?}"),
+        None => assert!(!has_table || items.len() < 4, "{backend:?} has not used its table"),
+    }
+    is_valid
+}
+
+/// Returns the invalid indexes, and checks that tables of all or half of the keys give the same ones.
+fn find_invalid_items(backend: SignatureBackend, items: &[Item]) -> Vec<usize> {
+    let indexes = find_invalid_signatures(backend, &KnownKeys::None, NAMESPACE, items);
+    for known_count in [items.len(), items.len() / 2] {
+        let keys = prepare_keys(backend, &items[..known_count]);
+        assert_eq!(find_invalid_signatures(backend, &keys, NAMESPACE, items), indexes);
+    }
+    indexes
+}
+
 #[test]
 fn the_error_of_an_unsupported_backend_lists_the_supported_ones() {
     let message = UnsupportedBackend(BackendName::Avx512Ifma).to_string();
@@ -38,14 +69,14 @@ fn all_backends_find_the_same_invalid_signatures() {
     items.extend((0..8).map(|index| build_torsion_item(index, [0; 32])));
     for backend in list_backends() {
         let mut rng = derive_coefficient_rng(NAMESPACE, &items);
-        assert!(backend.verify_batch(NAMESPACE, &items, &mut rng), "{backend:?}");
+        assert!(verify_batch(backend, &items, &mut rng), "{backend:?}");
     }
     let mut group_order = (-Scalar::ONE).to_bytes();
     group_order[0] += 1;
     items[3].message = [0xff];
     items[40] = build_torsion_item(1, group_order);
     for backend in list_backends() {
-        assert_eq!(find_invalid_signatures(backend, NAMESPACE, &items), [3, 40]);
+        assert_eq!(find_invalid_items(backend, &items), [3, 40]);
     }
 }
 
@@ -56,7 +87,7 @@ fn all_backends_accept_valid_batches_of_every_size() {
     for backend in list_backends() {
         for size in (1..=33).chain([100, 255, 256, 700, MAX_BATCH_SIZE]) {
             let mut rng = derive_coefficient_rng(NAMESPACE, &items[..size]);
-            assert!(backend.verify_batch(NAMESPACE, &items[..size], &mut rng), "{backend:?}");
+            assert!(verify_batch(backend, &items[..size], &mut rng), "{backend:?}");
         }
     }
 }
@@ -70,7 +101,7 @@ fn all_backends_reject_a_batch_with_any_flipped_bit() {
         *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
         for backend in list_backends() {
             let mut rng = derive_coefficient_rng(NAMESPACE, &items);
-            assert!(!backend.verify_batch(NAMESPACE, &items, &mut rng), "{backend:?}: {bit}");
+            assert!(!verify_batch(backend, &items, &mut rng), "{backend:?}: {bit}");
         }
     }
 }
@@ -83,7 +114,7 @@ fn all_backends_reject_two_errors_that_cancel_in_a_plain_sum() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
     }
     for backend in list_backends() {
-        assert_eq!(find_invalid_signatures(backend, NAMESPACE, &items), [0, 1]);
+        assert_eq!(find_invalid_items(backend, &items), [0, 1]);
     }
 }
 
@@ -118,7 +149,7 @@ fn all_backends_agree_with_single_checks_on_non_canonical_points() {
             let mut rng = derive_coefficient_rng(NAMESPACE, &items);
             // The AVX2 backend has other code for small batches.
             for batch in [&items[..2], &items] {
-                let actual = backend.verify_batch(NAMESPACE, batch, &mut rng);
+                let actual = verify_batch(backend, batch, &mut rng);
                 assert_eq!(actual, expected, "{backend:?}: {key:x?} {commitment:x?}");
             }
         }
@@ -160,7 +191,7 @@ fn all_backends_agree_with_single_checks_on_mixed_order_points_and_unreduced_sca
         for expected in [true, false] {
             assert_eq!(items[invalid_index].is_valid(NAMESPACE), expected);
             for backend in list_backends() {
-                let actual = backend.verify_batch(NAMESPACE, &items, &mut rng);
+                let actual = verify_batch(backend, &items, &mut rng);
                 assert_eq!(actual, expected, "{backend:?}, size {size}");
             }
             add_group_order(&mut items[invalid_index]);

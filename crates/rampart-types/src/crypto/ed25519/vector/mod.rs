@@ -9,13 +9,14 @@
 mod avx2;
 mod avx512;
 mod field;
+mod key_table;
 mod multiscalar;
 mod point;
 mod scalars;
 #[cfg(test)]
 mod tests;
 
-pub use {avx2::Avx2, avx512::Avx512, field::Field};
+pub use {avx2::Avx2, avx512::Avx512, field::Field, key_table::KeyTable};
 
 use super::SignedMessage;
 use commonware_cryptography::{Hasher, Sha512};
@@ -74,8 +75,11 @@ fn check_equation(
     encodings: [Vec<[u8; 32]>; 2],
     scalars: [Vec<[u8; 32]>; 2],
 ) -> bool {
-    let Some(term_lists) = decode_terms(field, &encodings, scalars) else { return false };
-    sum_terms(field, &term_lists, select_window_bits(&term_lists))
+    decode_terms(field, &encodings, scalars).is_some_and(|it| is_small_order_sum(field, &it))
+}
+
+fn is_small_order_sum<F: Field>(field: F, term_lists: &[Terms<F>; 2]) -> bool {
+    sum_terms(field, term_lists, select_window_bits(term_lists))
         .shift_left(COFACTOR_BITS)
         .is_identity()
 }

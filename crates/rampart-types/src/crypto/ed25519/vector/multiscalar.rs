@@ -11,7 +11,7 @@ const BUCKET_COST: usize = 25;
 /// The size of a scalar with its offset, padded so that every pass can read eight bytes.
 const DIGIT_BYTES: usize = 48;
 
-/// Points with their little-endian scalars, which are below `2^scalar_bits`.
+/// Points with their little-endian scalars, which are at most `2^scalar_bits`.
 pub struct Terms<F: Field> {
     /// Point `i` is lane `i % LANE_COUNT` of element `i / LANE_COUNT`. Further lanes are ignored.
     pub points: Vec<AffinePoints<F>>,

@@ -103,6 +103,38 @@ impl<F: Field> AffinePoints<F> {
         Some([decode_group(0)?, decode_group(1)?])
     }
 
+    /// Writes the point of each lane to that element of `points`.
+    pub fn scatter_lanes(&self, field: F, points: &mut [F::PackedPoint]) {
+        field.run_vectorized(
+            #[inline(always)]
+            || {
+                let (sum, difference) =
+                    (self.half_sum.to_summand(), self.half_difference.to_summand());
+                let coordinates = [sum, difference, self.scaled_product.to_summand(), sum];
+                field.scatter_lanes(&coordinates, points, &std::array::from_fn(|lane| lane));
+            },
+        )
+    }
+
+    /// Puts `points[indexes[lane]]`, which [`Self::scatter_lanes`] has written, into each lane.
+    pub fn gather_lanes(
+        field: F,
+        points: &[F::PackedPoint],
+        indexes: &[usize; MAX_LANE_COUNT],
+    ) -> Self {
+        field.run_vectorized(
+            #[inline(always)]
+            || {
+                let [sum, difference, product, _] = field.gather_lanes(points, indexes);
+                Self {
+                    half_sum: sum.to_factor(),
+                    half_difference: difference.to_factor(),
+                    scaled_product: product.to_factor(),
+                }
+            },
+        )
+    }
+
     #[inline(always)]
     fn from_coordinates(field: F, x: &F::Element, y: &F::Element) -> Self {
         let one_half = field.load_constant(ONE_HALF);

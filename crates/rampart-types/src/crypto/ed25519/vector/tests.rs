@@ -208,3 +208,15 @@ fn the_scalars_equal_those_of_modular_arithmetic() {
     expected[1].push(base_scalar.to_bytes());
     assert_eq!(scalars.into_lists(), expected);
 }
+
+#[test]
+fn the_halves_of_a_scalar_sum_to_it_and_fit_their_windows() {
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    let limit = BigUint::from(1u8) << COEFFICIENT_BITS;
+    for scalar in [Scalar::ZERO, -Scalar::ONE, draw_scalar(&mut rng), draw_scalar(&mut rng)] {
+        let [low, high] =
+            key_table::split_scalar(scalar.as_bytes()).map(|it| BigUint::from_bytes_le(&it));
+        assert!(low < limit && high <= limit);
+        assert_eq!(low + high * &limit, BigUint::from_bytes_le(scalar.as_bytes()));
+    }
+}
