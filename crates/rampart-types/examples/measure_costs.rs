@@ -24,11 +24,21 @@ fn measure_servers(server_count: usize) -> Result<Arc<Federation>, Box<dyn Error
     let federation = Arc::new(Federation::new(genesis)?);
     let verifier = FederationVerifier::new(federation.clone())?;
     let statement = Statement::DayEnd { day: Day(1), proof_digest: Digest::default() };
-    let (mut coin_shares, mut shares) = (Vec::new(), Vec::new());
+    let (mut coin_shares, mut shares, mut vertices) = (Vec::new(), Vec::new(), Vec::new());
     for secrets in &secrets {
         let signer = ServerSigner::new(&federation, secrets)?;
         coin_shares.push((signer.get_server_index(), signer.sign_coin_share(Round(1))));
         shares.push((signer.get_server_index(), signer.sign_statement(&statement)));
+        let body = VertexBody {
+            round: Round(1),
+            author: signer.get_server_index(),
+            edges: Vec::new(),
+            suspected: ServerSet::EMPTY,
+            batch: None,
+            coin_share: SignatureShare::default(),
+            day_certificate: None,
+        };
+        vertices.push(Vertex::new(body, |digest| signer.sign_vertex(digest)));
     }
     let mut coin_shares: Vec<_> = coin_shares.into_iter().step_by(3).collect();
     shares.truncate(federation.committee.get_quorum());
@@ -36,6 +46,14 @@ fn measure_servers(server_count: usize) -> Result<Arc<Federation>, Box<dyn Error
 
     let label = |operation| format!("n = {server_count}: {operation}");
     print_cost(&label("construct the verifier"), 1, || FederationVerifier::new(federation.clone()));
+    for (name, backend) in BackendName::list_supported() {
+        let verifier = FederationVerifier::new(federation.clone())?.with_signature_backend(backend);
+        for size in [1, 2, 4, 8, 16, 32, 128] {
+            let batch: Vec<_> = vertices[..size].iter().collect();
+            let label = format!("n = {server_count}: {name}: verify a vertex among {size}");
+            print_cost(&label, size, || verifier.find_invalid_vertices(&batch));
+        }
+    }
     print_cost(&label("combine and verify a coin"), 1, || {
         verifier.combine_coin(Round(1), &coin_shares)
     });

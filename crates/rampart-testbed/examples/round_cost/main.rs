@@ -192,7 +192,7 @@ fn replay_trace(
         let frames: Vec<_> = due_arrivals.iter().map(|it| (it.sender, it.bytes.clone())).collect();
         measure_cpu_time(&mut server.costs.decoding, || {
             for (sender, bytes) in &frames {
-                let Ok(Message::Consensus(message)) = borsh::from_slice(bytes) else { continue };
+                let Ok(Message::Consensus(message)) = decode_message(bytes) else { continue };
                 server.inputs.push(ConsensusInput::Message { sender: *sender, message });
             }
         });

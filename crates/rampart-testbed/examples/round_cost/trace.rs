@@ -2,7 +2,7 @@
 
 use crate::Arguments;
 use rampart_core::Context;
-use rampart_core::protocol::{ConsensusMessage, Message, Payload};
+use rampart_core::protocol::{ConsensusMessage, Message, Payload, encode_message};
 use rampart_testbed::simulator::get_site_round_trip;
 use rampart_types::crypto::AccountSigner;
 use rampart_types::*;
@@ -187,7 +187,7 @@ impl Generator<'_> {
         let create_arrival = |time, sender, message| Arrival {
             time,
             sender,
-            bytes: encode(&Message::Consensus(message)),
+            bytes: encode_message(&Message::Consensus(message)),
         };
         let mut arrivals = Vec::new();
         for proposal @ Proposal { vertex, payload, .. } in proposals {
