@@ -62,6 +62,8 @@ struct Log {
     withheld: withheld::WithheldBodies,
     /// The synced part of the log. All components may run ahead of it.
     served_tip: RwLock<Arc<LogTip>>,
+    /// The entries up to here need not stay in the page cache for sealing. All, until it reports.
+    encoded_size: RwLock<Position>,
     flush_queue: FlushQueue,
     /// The first failed write, which ends all writing.
     failure: OnceLock<StoreError>,

@@ -206,6 +206,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
         day_records: DayRecords::new(disk.clone()),
         withheld: super::withheld::WithheldBodies::open(disk.clone(), options.is_writable)?,
         served_tip: tip.clone().into(),
+        encoded_size: Position(u64::MAX).into(),
         flush_queue: FlushQueue::new(tip, compactor),
         failure: Default::default(),
     })

@@ -1,5 +1,6 @@
 //! The log's only writer.
 
+mod cached_tail;
 mod history;
 mod repair;
 
@@ -8,10 +9,10 @@ use super::head_file::HeadFile;
 use super::manifest::LogTip;
 use super::{Log, LogMaintenance, LogOptions, LogReader, convert_io_error};
 use crate::error::LogResult;
-use crate::file_disk::MAX_FOLIO_BYTES;
 use crate::segment::Segment;
 use crate::unreadable_pages::ZeroFillDisk;
 use bytes::Bytes;
+use cached_tail::CachedTail;
 use parking_lot::Mutex;
 use rampart_core::ledger::sealing::HistoryStores;
 use rampart_core::ledger::snapshot::LogBase;
@@ -23,7 +24,7 @@ use rampart_types::{
     AccountKey, BodyPolicy, CertifiedState, CommitIndex, Day, DayEnd, Digest, Entry, EntryContent,
     Epoch, EventId, Position,
 };
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The durable log of certified entries.
@@ -39,8 +40,7 @@ pub struct LogStore {
     /// The newest segment. Only it may hold unsynced records.
     segment: Arc<Segment>,
     has_unsynced_records: bool,
-    /// The offset in `segment` at which the page cache was last trimmed.
-    evicted_offset: u64,
+    cached_tail: CachedTail,
     /// The tip that the outstanding fsync covers, and whether it gets flushed.
     frozen_tip: Option<(Arc<LogTip>, bool)>,
     /// The last tip at which the ID index was frozen for a flush.
@@ -86,7 +86,7 @@ impl LogStore {
             is_writable: options.is_writable,
             federation_id: options.federation.id,
             max_segment_bytes: options.federation.get_parameters().segment_bytes,
-            evicted_offset: segment.get_file_length(),
+            cached_tail: CachedTail::new(log.config.cached_tail_bytes, segment.get_file_length()),
             segment,
             has_unsynced_records: false,
             frozen_tip: None,
@@ -236,29 +236,18 @@ impl LogStore {
         if self.has_unsynced_records {
             self.syncer.sync_segment(&self.segment)?;
         }
-        self.segment.evict_records(0..self.segment.get_file_length())?;
-        (self.segment, self.evicted_offset) = (self.log.segments.start_segment(first_position)?, 0);
+        let end = (first_position - 1, self.segment.get_file_length());
+        let needed_offset = self.cached_tail.find_needed_offset(end, *self.log.encoded_size.read());
+        self.segment.evict_records(0..needed_offset)?;
+        self.set_segment(self.log.segments.start_segment(first_position)?);
         Ok(())
     }
 
-    /// Returns the offsets of the newest segment that leave the page cache after its next fsync.
-    fn take_aged_range(&mut self) -> Range<u64> {
-        let (length, cached_bytes) =
-            (self.segment.get_file_length(), self.log.config.cached_tail_bytes);
-        let added_bytes = length.saturating_sub(self.evicted_offset);
-        if added_bytes < cached_bytes / 4 {
-            return 0..0;
-        }
-        self.evicted_offset = length;
-        select_aged_range(length, added_bytes, cached_bytes)
+    fn set_segment(&mut self, segment: Arc<Segment>) {
+        self.cached_tail =
+            CachedTail::new(self.log.config.cached_tail_bytes, segment.get_file_length());
+        self.segment = segment;
     }
-}
-
-/// Returns what has left the last `cached_bytes` of a file while it grew by `added_bytes` to
-/// `length`. Earlier pages are cached only if a reader has loaded them, and those must stay.
-fn select_aged_range(length: u64, added_bytes: u64, cached_bytes: u64) -> Range<u64> {
-    let end = length.saturating_sub(cached_bytes);
-    end.saturating_sub(added_bytes) / MAX_FOLIO_BYTES * MAX_FOLIO_BYTES..end
 }
 
 impl LedgerStore for LogStore {
@@ -297,12 +286,14 @@ impl LedgerStore for LogStore {
         let is_newest = commit_index > self.recorded_index;
         self.recorded_index = self.recorded_index.max(commit_index);
         let has_records = std::mem::take(&mut self.has_unsynced_records);
-        let (syncer, segment, aged_range) =
-            (self.syncer.clone(), self.segment.clone(), self.take_aged_range());
+        let (syncer, segment) = (self.syncer.clone(), self.segment.clone());
+        let end = (tip.get_log_size(), segment.get_file_length());
+        let aged_range =
+            has_records.then(|| self.cached_tail.take_aged_range(end, *log.encoded_size.read()));
         PendingSync(Box::new(move || {
             let mut head_file = syncer.head_file.lock();
             log.guard_write(|| {
-                if has_records {
+                if let Some(aged_range) = aged_range {
                     segment.sync_records()?;
                     segment.evict_records(aged_range)?;
                 }
@@ -482,18 +473,5 @@ impl LedgerStore for LogStore {
             Err(StoreError::Pruned(_)) => Ok(Vec::new()),
             result => result,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_eviction_covers_whole_folios_of_the_aged_range_and_no_earlier_one() {
-        const MIB: u64 = 1 << 20;
-        assert_eq!(select_aged_range(100 * MIB, 3 * MIB, 8 * MIB), 88 * MIB..92 * MIB);
-        assert_eq!(select_aged_range(9 * MIB, 50 * MIB, 8 * MIB), 0..MIB);
-        assert!(select_aged_range(5 * MIB, 3 * MIB, 8 * MIB).is_empty());
     }
 }

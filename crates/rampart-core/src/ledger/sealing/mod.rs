@@ -36,6 +36,9 @@ pub trait SharedLog: Send + Sync {
     /// Takes the newest seal of the control state, for [`Self::find_recent_seal`] only.
     fn record_checkpoint_seal(&self, seal: Seal);
 
+    /// Takes the position after which the encoder will read the entries, so that they stay cached.
+    fn record_encoded_size(&self, size: Position);
+
     /// Returns the latest recorded seal of the segment with `position`. The recorded seals lag
     /// behind the control state while the encoding is behind the sealed segments.
     fn find_seal(&self, position: Position) -> Option<Seal>;

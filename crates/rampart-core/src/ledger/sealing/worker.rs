@@ -279,6 +279,7 @@ impl SealingWorker {
             Some(progress) if !self.can_skip_segment(&progress, goal)? => progress,
             _ => self.restore_progress()?,
         };
+        self.stores.log.record_encoded_size(progress.encoder.get_log_size());
         self.store_output(&mut progress, goal)?;
         self.record_seals(std::mem::take(&mut progress.encoder.snapshot.new_seals))?;
         if self

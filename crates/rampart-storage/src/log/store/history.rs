@@ -24,8 +24,7 @@ impl LogStore {
         self.tip = self.log.install_base(base)?;
         self.flush_tip = self.tip.clone();
         self.detached.restart_at(base.get_log_size() + 1);
-        self.segment = self.log.segments.open_segment(base.get_log_size() + 1)?;
-        self.evicted_offset = self.segment.get_file_length();
+        self.set_segment(self.log.segments.open_segment(base.get_log_size() + 1)?);
         Ok(())
     }
 
@@ -55,6 +54,10 @@ impl SharedLog for LogReader {
 
     fn record_checkpoint_seal(&self, seal: Seal) {
         self.log.segments.seals.record_checkpoint_seal(seal)
+    }
+
+    fn record_encoded_size(&self, size: Position) {
+        *self.log.encoded_size.write() = size;
     }
 
     fn find_seal(&self, position: Position) -> Option<Seal> {
