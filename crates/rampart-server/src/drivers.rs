@@ -331,8 +331,9 @@ impl Drivers {
                 JobKind::Download => job.run(&shared.context),
                 JobKind::History => run_sealing_job(job).0,
                 JobKind::Encoding | JobKind::OverdueEncoding => {
+                    let status = shared.consensus_status.lock().clone();
                     let is_short_of_cpu_time =
-                        shared.consensus_status.lock().cpu_state != CpuState::Sufficient;
+                        status.is_short_of_cpu_time || status.cpu_state != CpuState::Sufficient;
                     let is_overdue = kind == JobKind::OverdueEncoding;
                     scheduler.run_job(
                         move || run_sealing_job(job),

@@ -304,6 +304,7 @@ impl ConfigurationSwitch {
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::StartConfiguration(number)));
         // The new machine starts as a voter.
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(false)));
+        self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetCpuShortage(false)));
         for (peer, round_trip) in &self.links {
             dag.replay_link(now, *peer, *round_trip);
         }

@@ -166,7 +166,10 @@ impl Ledger {
             LedgerInput::Evidence(certificate) => {
                 self.evidence.handle_certificate(&self.log, *certificate, effects)?;
             }
-            LedgerInput::Request(LedgerRequest::Execute(commit)) => self.log.enqueue_commit(commit),
+            LedgerInput::Request(LedgerRequest::Execute(commit)) => {
+                self.catch_up.observe_commit(&commit);
+                self.log.enqueue_commit(commit)
+            }
             // Retired keys have signed it beyond their transition.
             LedgerInput::Request(LedgerRequest::Certify(it) | LedgerRequest::CatchUp(it))
                 if self.chain.get_chain().check_committee(&it.checkpoint).is_err()
@@ -179,6 +182,10 @@ impl Ledger {
             }
             LedgerInput::Request(LedgerRequest::SetFollower(is_follower)) => {
                 self.catch_up.set_follower(is_follower)
+            }
+            LedgerInput::Request(LedgerRequest::SetCpuShortage(is_short)) => {
+                self.current_day.is_short_of_cpu_time = is_short;
+                self.past_days.is_paused = is_short;
             }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
                 self.catch_up.raise_target(target, &mut self.sources)

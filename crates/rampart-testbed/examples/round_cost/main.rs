@@ -148,6 +148,7 @@ impl Server<'_> {
             | LedgerRequest::FindSaved(_)
             | LedgerRequest::StopDag
             | LedgerRequest::Observe(..)
+            | LedgerRequest::SetCpuShortage(_)
             | LedgerRequest::SetFollower(_) => panic!("the server has fallen behind the trace"),
         }
     }

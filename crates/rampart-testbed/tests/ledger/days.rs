@@ -3,7 +3,7 @@
 use crate::epochs::open_log_store;
 use crate::federation::{DAY_DURATION, DAY_ITERATIONS, TestFederation};
 use rampart_core::ledger::{DayRecordKey, LedgerStore};
-use rampart_core::protocol::LedgerMessage;
+use rampart_core::protocol::{LedgerMessage, LedgerRequest};
 use rampart_types::day_proof::{DayProver, compute_next_seed};
 use rampart_types::{Day, SignatureShare, encode};
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -35,6 +35,32 @@ fn normal_day_costs_one_message_for_each_pair() {
     assert_eq!((message_count.get(), report_count.get()), (3 * 7 * 6, 7 * 6));
     let process = federation.network.get_process(0);
     assert_eq!((process.status.verified_day, &process.day_certificate), (Day(3), &None));
+}
+
+#[test]
+fn a_server_that_is_short_of_cpu_time_stores_the_proofs_of_others_and_verifies_them_afterwards() {
+    let mut federation = TestFederation::start(4, 4);
+    federation.send_request(3, LedgerRequest::SetCpuShortage(true));
+    assert_day_lengths(&mut federation, DAY_DURATION);
+    federation.network.run_for(DAY_DURATION / 2);
+    let process = federation.network.get_process(3);
+    let status = &process.status;
+    assert_eq!((status.verified_day, status.day_progress.completed_iterations), (Day(0), 0));
+    assert!(process.log.read_day_record(DayRecordKey::Proof(Day(2))).unwrap().is_some());
+
+    federation.send_request(3, LedgerRequest::SetCpuShortage(false));
+    federation.network.run_until(|it| it.get_process(3).status.verified_day == Day(3));
+}
+
+#[test]
+fn a_server_that_is_short_of_cpu_time_delays_only_the_first_day_that_needs_its_share() {
+    let mut federation = TestFederation::start(4, 3);
+    federation.network.servers.iter_mut().for_each(|server| server.chain_step_duration /= 100);
+    federation.send_request(2, LedgerRequest::SetCpuShortage(true));
+    let duration = federation.finish_day();
+    // A quarter of a day, and then the chain at the speed of its schedule.
+    assert!((DAY_DURATION * 3 / 2..DAY_DURATION * 21 / 10).contains(&duration), "{duration:?}");
+    assert_day_lengths(&mut federation, DAY_DURATION);
 }
 
 #[test]

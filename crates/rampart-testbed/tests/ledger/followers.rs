@@ -114,3 +114,20 @@ fn a_follower_with_a_backlog_requests_no_range_twice_while_replies_take_600_ms()
     let positions = requested_positions.borrow();
     assert_eq!(positions.len(), BTreeSet::from_iter(&*positions).len(), "{positions:?}");
 }
+
+#[test]
+fn a_new_follower_requests_its_backlog_in_the_first_round_trip() {
+    let mut federation = TestFederation::start(4, 4);
+    federation.commit_votes(1, 20);
+    // The next commit is then executed only by the others.
+    let events = federation.create_votes(20);
+    federation.network.stop(FOLLOWER);
+    federation.commit(&events);
+    federation.commit_votes(6, 20);
+    federation.network.start(FOLLOWER);
+    federation.send_commit(FOLLOWER, 2, &events, &[]);
+    federation.send_request(FOLLOWER, LedgerRequest::SetFollower(true));
+    federation.network.link_model = Box::new(|_, _, _| Some(Duration::from_millis(100)));
+    let duration = download_commits(&mut federation, 8);
+    assert!(duration < Duration::from_millis(300), "{duration:?}");
+}

@@ -200,9 +200,25 @@ fn a_follower_that_gets_no_recall_votes_after_its_own_timeout() -> TestResult {
     let mut simulation = start_with_followers(create_scenario(4), 1)?;
     let rule = LinkRule::new(build_set(1..4), build_set([0]), LinkEffect::Drop(1.0));
     simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Recall { .. }))));
-    simulation.stop_server(ServerIndex(3));
+    simulation.pause_server(ServerIndex(3));
     let delay = measure_receipt(&mut simulation, 1)?;
     assert!((4..8).contains(&delay.as_secs()), "{delay:?}");
+    Ok(())
+}
+
+/// Servers notice a crash after up to 20 rounds, and the timeout would take 4 s.
+#[test]
+fn followers_vote_without_a_recall_once_f_peers_have_disconnected() -> TestResult {
+    for (server_count, follower_count) in [(4, 1), (10, 3)] {
+        let mut simulation = start_with_followers(create_scenario(server_count), follower_count)?;
+        let committee = simulation.get_scenario().committee;
+        let rule = LinkRule::new(committee.to_set(), committee.to_set(), LinkEffect::Drop(1.0));
+        simulation
+            .add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Recall { .. }))));
+        committee.iter().skip(committee.get_quorum()).for_each(|it| simulation.stop_server(it));
+        simulation.run_for(simulation.get_scenario().consensus_config.round_interval * 21)?;
+        assert!(find_followers(&simulation).is_empty(), "{server_count} servers");
+    }
     Ok(())
 }
 

@@ -296,7 +296,9 @@ pub struct ConsensusStatus {
     pub is_follower: bool,
     /// The driver gives it to the uplink scheduler and to the limiter of reads.
     pub cpu_state: crate::link::CpuState,
-    /// The peers that report that of themselves.
+    /// Whether the server defers the work that no quorum waits for (Y0).
+    pub is_short_of_cpu_time: bool,
+    /// The peers that are followers.
     pub follower_peers: ServerSet,
     /// The highest round with a quorum of accepted vertices.
     pub round: Round,

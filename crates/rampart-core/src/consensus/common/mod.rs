@@ -1,5 +1,6 @@
 //! What every component reads ([`View`]) and writes ([`Effects`]), and the interface of the machine.
 
+mod cpu_shortage;
 mod effects;
 mod interface;
 mod timing;

@@ -57,6 +57,8 @@ pub struct Timing {
     cpu_wait: Duration,
     /// The moving average of that wait in a round, times [`CPU_WAIT_FACTOR`].
     cpu_interval: Duration,
+    /// Whether a quorum has servers to spare. Otherwise the slowest server sets the rounds.
+    has_spare_voters: bool,
     longest_round_trip: Duration,
     /// The shortest pacing interval that the farthest peer can follow.
     distance_interval: Duration,
@@ -76,6 +78,7 @@ impl Timing {
             round_duration: config.round_interval.max(config.light_round_interval),
             cpu_wait: Duration::ZERO,
             cpu_interval: config.round_interval,
+            has_spare_voters: true,
             longest_round_trip: Duration::ZERO,
             distance_interval: Duration::ZERO,
             load: Load::Light,
@@ -122,10 +125,24 @@ impl Timing {
         self.cpu_wait += duration;
     }
 
+    /// Records whether the rounds can continue without their slowest servers.
+    pub fn set_spare_voters(&mut self, has_spare_voters: bool) {
+        self.has_spare_voters = has_spare_voters;
+    }
+
+    /// Returns the value of [`Self::set_spare_voters`].
+    pub fn has_spare_voters(&self) -> bool {
+        self.has_spare_voters
+    }
+
     /// Returns the shortest round under load that this server's CPU time allows, from
-    /// `round_interval` to `max_round_interval`.
+    /// `round_interval` to `max_round_interval`. The extension keeps slow servers from falling
+    /// behind, which none can while every round waits for them.
     pub fn get_round_interval(&self) -> Duration {
-        self.config.round_interval.max(self.cpu_interval)
+        match self.has_spare_voters {
+            true => self.config.round_interval.max(self.cpu_interval),
+            false => self.config.round_interval,
+        }
     }
 
     /// Returns how long a proposal waits beyond the pacing interval for the remaining vertices of a

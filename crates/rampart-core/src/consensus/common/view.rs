@@ -1,5 +1,6 @@
 //! The state that the components of consensus read.
 
+use super::cpu_shortage::CpuShortage;
 use super::timing::Timing;
 use crate::consensus::dag::{Authors, Dag};
 use crate::link::PeerTable;
@@ -16,6 +17,7 @@ pub struct View {
     /// The peers that are followers, and so get no vertices, batches or shares (Y2).
     pub followers: ServerSet,
     pub timing: Timing,
+    pub cpu_shortage: CpuShortage,
 }
 
 impl View {

@@ -165,7 +165,10 @@ impl FollowerMode {
         }
         let has_timed_out = self.is_active()
             && now >= self.latest_certificate.1 + CERTIFICATE_TIMEOUT.max(stall_timeout);
-        if has_timed_out || self.recalling_peers.len() >= self.weak_quorum {
+        if has_timed_out
+            || self.is_active() && progress.lacks_voters
+            || self.recalling_peers.len() >= self.weak_quorum
+        {
             self.voting_until = now + MIN_VOTING_DURATION;
         }
         let must_vote = now < self.voting_until || !may_sign;
@@ -178,6 +181,7 @@ impl FollowerMode {
                 self.returning_until = now + MAX_RETURN_DURATION;
             }
             None if !must_vote
+                && !progress.lacks_voters
                 && now >= self.needed_until
                 && !progress.is_signer
                 && self.shortage_duration >= ENTRY_DELAY =>

@@ -6,10 +6,13 @@ use rampart_types::CommitIndex;
 use std::time::Duration;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
-/// The lag in commits from which a server is behind, if they also take [`MIN_LAG_DURATION`].
+/// The lag in commits from which a server is behind, if it also exceeds the tolerated lag.
 const MIN_LAG: u64 = 2;
-/// About the lag of a follower on wide-area links. Below it, the mode would gain nothing.
-const MIN_LAG_DURATION: Duration = Duration::from_millis(600);
+/// The lag that a slow voter reaches although it keeps up. The change to the download would double it.
+const TOLERATED_ROUND_COUNT: u32 = 8;
+/// The limits on the duration of those rounds. The lower one is about the lag of a follower on wide-area links.
+const TOLERATED_LAG_DURATIONS: [Duration; 2] =
+    [Duration::from_millis(600), Duration::from_millis(1500)];
 /// The share of a window for which a thread is busy in a shortage of CPU time.
 const SHORTAGE_BUSY_SHARE: f64 = 0.5;
 /// The share from which the consensus thread may be what the rounds wait for, so that it shows no lag.
@@ -28,11 +31,16 @@ pub struct Progress {
     /// The rounds by which the latest own vertex in the last ordered commit precedes its leaders'
     /// parents. It shows a backlog in the sockets, which delays certificates as much as vertices.
     pub own_vertex_lag: u64,
+    /// The time from the creation of that vertex until that commit. A slow voter that keeps up also
+    /// skips rounds, but only a backlog makes this time long.
+    pub own_vertex_age: Duration,
     pub round_duration: Duration,
     /// Whether the download replaces live batches (R4).
     pub is_following: bool,
     /// Whether a recent batch lacks a quorum of acknowledgements without this server's.
     pub is_needed: bool,
+    /// Whether the connected peers that are no followers are fewer than a quorum.
+    pub lacks_voters: bool,
     /// Whether the DAG has a quorum in the round of the last stored commit.
     pub has_current_dag: bool,
     /// Whether the latest certificate has this server's share, which is late unless a quorum waits for
@@ -46,10 +54,15 @@ impl Progress {
     }
 
     fn is_behind(&self) -> bool {
-        let lag = self.get_lag();
+        let [min_duration, max_duration] = TOLERATED_LAG_DURATIONS;
+        let tolerated_duration = (self.round_duration * TOLERATED_ROUND_COUNT).min(max_duration);
+        let exceeds_duration = |lag: u64, duration: Duration| {
+            lag >= MIN_LAG && lag as f64 >= duration.div_duration_f64(self.round_duration)
+        };
         self.is_following
-            || lag >= MIN_LAG
-                && lag as f64 >= MIN_LAG_DURATION.div_duration_f64(self.round_duration)
+            || exceeds_duration(self.get_lag(), tolerated_duration.max(min_duration))
+            || exceeds_duration(self.own_vertex_lag, min_duration)
+                && self.own_vertex_age >= 2 * tolerated_duration
     }
 }
 

@@ -26,7 +26,7 @@ impl Server {
 
     fn create_follower() -> Self {
         let mut server = Self::new();
-        assert!(server.run_seconds(3, 2, 1000));
+        assert!(server.run_seconds(6, 2, 1000));
         server
     }
 
@@ -108,7 +108,7 @@ fn a_busy_returning_server_becomes_a_follower_again_only_if_its_log_lags() {
     while server.run_seconds(1, 5, 0) {}
     server.progress.is_following = true;
     assert!(!server.run_seconds(10, 5, 1000));
-    assert!(server.run_seconds(3, 2, 1000));
+    assert!(server.run_seconds(6, 2, 1000));
 }
 
 #[test]
@@ -138,8 +138,28 @@ fn find_entry_step(
 }
 
 #[test]
-fn a_server_at_half_speed_becomes_a_follower_at_a_lag_of_one_second() {
-    assert_eq!(find_entry_step(&mut Server::new(), 10, 2, 120), Some(10));
+fn a_server_at_half_speed_becomes_a_follower_at_a_lag_of_two_seconds() {
+    assert_eq!(find_entry_step(&mut Server::new(), 10, 2, 120), Some(20));
+}
+
+#[test]
+fn a_busy_server_that_keeps_a_lag_of_1_4_seconds_stays_a_voter() {
+    let mut server = Server::new();
+    (server.progress.certified_index, server.progress.own_vertex_lag) = (CommitIndex(7), 4);
+    assert_eq!(find_entry_step(&mut server, 60, 1, 200), None);
+    server.progress.own_vertex_age = Duration::from_secs(3);
+    assert_eq!(find_entry_step(&mut server, 60, 1, 200), Some(10));
+}
+
+#[test]
+fn no_server_is_a_follower_while_the_connected_voters_are_no_quorum() {
+    let mut server = Server::new();
+    server.progress.lacks_voters = true;
+    assert!(!server.run_seconds(20, 2, 1000));
+    server.progress.lacks_voters = false;
+    assert!(server.run_seconds(1, 2, 1000));
+    server.progress.lacks_voters = true;
+    assert!(!server.advance_second());
 }
 
 #[test]

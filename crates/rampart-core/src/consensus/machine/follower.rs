@@ -39,15 +39,18 @@ impl Consensus {
         if self.catch_up.is_following() {
             self.own_vertex_lag = 0;
         }
+        let voters = self.view.get_other_voters() & self.view.peers.get_reachable();
         let progress = Progress {
             certified_index: self.certifier.get_highest_index(),
             executed_index: self.certifier.get_executed_index(),
             own_vertex_lag: self.own_vertex_lag,
+            own_vertex_age: self.own_vertex_age,
             round_duration: self.view.timing.get_round_duration(),
             is_following: self.catch_up.is_following(),
             is_needed: self.follower_mode.is_busy() && is_acknowledgement_needed(&self.view),
             is_signer: self.follower_mode.is_busy()
                 && self.certifier.is_own_share_certified(&self.view),
+            lacks_voters: voters.len() < self.view.get_committee().get_quorum(),
             has_current_dag: self.view.dag.get_quorum_round() >= self.stored.resume_state.round,
         };
         let (mode, timeout) =
@@ -57,6 +60,10 @@ impl Consensus {
         let is_downloading = mode.is_downloading(self.view.now);
         if self.catch_up.set_follower_state(mode.is_active(), is_downloading) {
             self.effects.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(is_downloading)));
+        }
+        let is_short = is_downloading || self.view.cpu_shortage.is_active(self.view.now);
+        if std::mem::replace(&mut self.is_short_of_cpu_time, is_short) != is_short {
+            self.effects.push(ConsensusOutput::Ledger(LedgerRequest::SetCpuShortage(is_short)));
         }
         if mode.is_active() && !was_active {
             self.effects.counters.follower_entry_count += 1;

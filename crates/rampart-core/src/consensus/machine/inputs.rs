@@ -37,7 +37,10 @@ impl Consensus {
                 self.effects.complete_write();
                 self.certifier.complete_write(&self.view, &mut self.effects);
             }
-            ConsensusInput::CpuWait(duration) => self.view.timing.add_cpu_wait(duration),
+            ConsensusInput::CpuWait(duration) => {
+                self.view.timing.add_cpu_wait(duration);
+                self.view.cpu_shortage.add_cpu_wait(self.view.now, duration);
+            }
             ConsensusInput::UplinkUsed(byte_count) => {
                 self.mempool.charge_uplink(&self.view, byte_count)
             }

@@ -84,8 +84,11 @@ pub struct Consensus {
     follower_peers: FollowerPeers,
     /// See [`crate::consensus::follower::Progress::own_vertex_lag`].
     own_vertex_lag: u64,
+    own_vertex_age: std::time::Duration,
     /// Whether the mempool has dropped its batches since this server last became a follower.
     has_abandoned_batches: bool,
+    /// The value of the last [`crate::protocol::LedgerRequest::SetCpuShortage`].
+    is_short_of_cpu_time: bool,
     freshness: Freshness,
     /// The first ordered commit whose history holds a vertex of this process.
     first_own_commit: Option<CommitIndex>,

@@ -20,6 +20,7 @@ impl Consensus {
         let (now, quorum_round) = (self.view.now, self.get_latest_round());
         if self.view.timing.observe_round(quorum_round, now) {
             self.schedule.has_advanced = true;
+            self.view.timing.set_spare_voters(self.proposer.has_spare_voters(&self.view));
             self.load_meter.observe_round(&self.view);
             if self.first_own_commit.is_some() {
                 self.load_meter.detect_delay(&self.view, self.stored.resume_state.round);

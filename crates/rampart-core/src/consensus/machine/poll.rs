@@ -121,6 +121,7 @@ impl Consensus {
             let parent_round = self.committer.get_resume_state().round - 1;
             self.own_vertex_lag = (parent_round - own_round.unwrap_or(commit.gc_round).0).0;
             let created_at = own_round.and_then(|round| self.proposer.get_creation_time(round));
+            self.own_vertex_age = self.view.now.saturating_sub(created_at.unwrap_or_default());
             self.first_own_commit = self.first_own_commit.or(created_at.and(Some(commit.index)));
             self.delivery.push(commit, created_at);
         }

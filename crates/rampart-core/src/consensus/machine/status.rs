@@ -53,6 +53,7 @@ impl Consensus {
             confirmed_at: self.freshness.get_confirmation_time(),
             is_follower: self.follower_mode.is_active(),
             cpu_state: self.follower_mode.get_cpu_state(self.view.now),
+            is_short_of_cpu_time: self.is_short_of_cpu_time,
             follower_peers: self.view.followers,
             round: self.get_latest_round(),
             round_advanced_at: self.view.timing.get_round_advanced_at(),

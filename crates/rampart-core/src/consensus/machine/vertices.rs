@@ -77,7 +77,11 @@ impl Consensus {
         if !self.may_propose() || self.effects.is_writing() {
             return ProposalWait::Input;
         }
-        let backlog_deadline = self.batches.get_backlog_deadline();
+        // Without spare voters the peers cannot get ahead, so they would all wait too.
+        let backlog_deadline = match self.view.timing.has_spare_voters() {
+            true => self.batches.get_backlog_deadline(),
+            false => Timestamp::ZERO,
+        };
         let signing_floor = self.recovery.get_signing_floor();
         let paused_peers = self.batch_pauses.get_paused_peers() | self.view.followers;
         let parents = match self.proposer.select_parents(

@@ -18,6 +18,8 @@ use std::sync::Arc;
 const MAX_FILLED_ROUND_COUNT: u64 = 2;
 /// The inverse of the share of the servers whose exclusion within one pacing interval delays a proposal.
 const EXCLUSION_BURST_DIVISOR: usize = 32;
+/// The inverse of the share of the servers that may be slow at once. Beside a quorum, as many are no spares.
+const SLOW_SERVER_DIVISOR: usize = 16;
 
 /// What the next proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +134,14 @@ impl Proposer {
     /// Returns the authors whose vertices are held, the excluded ones included.
     pub fn get_avoided(&self) -> ServerSet {
         self.selector.get_avoided()
+    }
+
+    /// Returns whether the rounds have a quorum without their slowest servers.
+    pub fn has_spare_voters(&self, view: &View) -> bool {
+        let peers = (view.get_other_voters() & view.peers.get_reachable()) - self.get_avoided();
+        let active_peers = peers.iter().filter(|peer| self.quorum_wait.is_active(*peer, view.now));
+        let committee = view.get_committee();
+        active_peers.count() >= committee.get_quorum() + committee.get_size() / SLOW_SERVER_DIVISOR
     }
 
     /// Returns the authors whose vertex of `round` is missing and will probably arrive. An honest

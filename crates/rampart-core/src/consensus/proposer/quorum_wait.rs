@@ -71,6 +71,11 @@ impl QuorumWait {
         self.activity_times.insert(peer, now);
     }
 
+    /// Returns whether `peer` has done so within [`INACTIVITY_TIMEOUT`] before `now`.
+    pub fn is_active(&self, peer: ServerIndex, now: Timestamp) -> bool {
+        self.activity_times.get(&peer).is_some_and(|it| now < *it + INACTIVITY_TIMEOUT)
+    }
+
     /// Notes that `peer` has requested a vertex of an avoided author.
     pub fn observe_requester(&mut self, peer: ServerIndex) {
         self.requesters[0].insert(peer);
@@ -114,11 +119,7 @@ impl QuorumWait {
         } else if can_replace_authors(view, round, excluded, peers) {
             // A peer whose vertex of `round` is pending waits for this server's own fetch.
             let is_active = |peer: &ServerIndex| {
-                view.authors.get_latest_round(*peer) >= round
-                    || self
-                        .activity_times
-                        .get(peer)
-                        .is_some_and(|it| view.now < *it + INACTIVITY_TIMEOUT)
+                view.authors.get_latest_round(*peer) >= round || self.is_active(*peer, view.now)
             };
             let active_peers = connected_peers.iter().filter(is_active).collect();
             let long_timeout = timeout * LONG_STALL_TIMEOUT_COUNT;

@@ -50,6 +50,8 @@ struct OpenDay {
 pub(in crate::ledger) struct PastDays {
     max_job_count: usize,
     outstanding_job_count: usize,
+    /// Whether no job starts, because the server is short of CPU time (Y0).
+    pub is_paused: bool,
     verified_day: Day,
     /// The days from `verified_day` on.
     open_days: VecDeque<OpenDay>,
@@ -62,6 +64,7 @@ impl PastDays {
         Self {
             max_job_count: max_job_count.max(1),
             outstanding_job_count: 0,
+            is_paused: false,
             verified_day,
             open_days: VecDeque::new(),
             computed_digests: BTreeMap::new(),
@@ -113,7 +116,9 @@ impl PastDays {
                 incomplete_job_count: job_count,
             });
         }
-        self.start_jobs(effects);
+        if !self.is_paused {
+            self.start_jobs(effects);
+        }
         while self.open_days.pop_front_if(|day| day.incomplete_job_count == 0).is_some() {
             self.verified_day = self.verified_day + 1;
             effects.schedule_poll(effects.now);

@@ -6,7 +6,7 @@ use super::{ChunkJob, ChunkResult, EntryReply, ReplyError, Sources};
 use crate::ledger::effects::Effects;
 use crate::ledger::log::{Log, LogHead, MAX_CHUNKS_PER_SYNC};
 use crate::ledger::{HaltReason, LedgerConfig, StoreError};
-use crate::protocol::{DataRequest, LedgerReport, LogChunk, PositionRange};
+use crate::protocol::{Commit, DataRequest, LedgerReport, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::{
     CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
@@ -15,6 +15,9 @@ use std::collections::BTreeMap;
 
 /// The limit on verified states that wait for their entries. The highest are dropped.
 const MAX_STATE_COUNT: usize = 1024;
+/// The window of a new follower in full chunks, which is at most half a second of its link. That link
+/// has just carried the log as batches, and each doubling would take a slow server most of a second.
+const FOLLOWER_WINDOW_CHUNK_COUNT: usize = 8;
 
 pub(in crate::ledger) struct CatchUp {
     context: Context,
@@ -36,6 +39,8 @@ pub(in crate::ledger) struct CatchUp {
     is_follower: bool,
     /// The estimate of a follower's previous download. It starts one for each certificate.
     mean_entry_bytes: Option<usize>,
+    /// The mean size of the events in the last executed commit that had any.
+    executed_event_bytes: Option<usize>,
 }
 
 impl CatchUp {
@@ -53,11 +58,20 @@ impl CatchUp {
             next_head_request_at: Timestamp::ZERO,
             is_follower: false,
             mean_entry_bytes: None,
+            executed_event_bytes: None,
         }
     }
 
     pub fn set_follower(&mut self, is_follower: bool) {
         (self.is_follower, self.mean_entry_bytes) = (is_follower, None);
+    }
+
+    /// Takes the size of the events of `commit` as the estimate for a new follower's first requests.
+    pub fn observe_commit(&mut self, commit: &Commit) {
+        let byte_count: usize = commit.batches.iter().map(|batch| batch.bytes.len()).sum();
+        let event_count = commit.batches.iter().map(|batch| batch.events.len()).sum();
+        self.executed_event_bytes =
+            byte_count.checked_div(event_count).or(self.executed_event_bytes);
     }
 
     /// Replaces the verifier after a change of the chain.
@@ -307,11 +321,14 @@ impl CatchUp {
             Some(download) => download,
             none => {
                 effects.schedule_poll(effects.now);
-                sources.open_window(effects.now);
+                let first_estimate = (self.executed_event_bytes)
+                    .filter(|_| self.is_follower && self.mean_entry_bytes.is_none());
+                let chunk_count = first_estimate.map_or(1, |_| FOLLOWER_WINDOW_CHUNK_COUNT);
+                sources.open_window(chunk_count, effects.now);
                 none.insert(Download::new(
                     &self.config,
                     log.read_download_frontier()?,
-                    self.mean_entry_bytes,
+                    self.mean_entry_bytes.or(first_estimate),
                 ))
             }
         };

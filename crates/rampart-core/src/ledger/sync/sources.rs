@@ -148,9 +148,9 @@ impl Sources {
         self.upstream_count.is_some()
     }
 
-    /// Starts the window of a new download at one full chunk.
-    pub fn open_window(&mut self, now: Timestamp) {
-        self.recent_replies.push_back((now, self.max_chunk_bytes));
+    /// Starts the window of a new download at `chunk_count` full chunks.
+    pub fn open_window(&mut self, chunk_count: usize, now: Timestamp) {
+        self.recent_replies.push_back((now, chunk_count * self.max_chunk_bytes));
     }
 
     /// Raises a configured size below [`MIN_CHUNK_BYTES`] by an eighth. With a few entries in each

@@ -813,3 +813,56 @@ fn a_proposal_waits_for_an_expected_vertex_only_while_cpu_time_is_short() {
         assert_eq!(proposal.is_some(), is_proposed, "{cpu_wait_ms} {vertex_count}");
     }
 }
+
+/// Returns a proposer whose rounds may last 4 s, and the first round of the peers that have not crashed.
+fn start_beside_crashes(crashed_count: u16) -> (TestProposer, Vec<Arc<Vertex>>) {
+    let mut proposer = TestProposer::new();
+    let mut config = ConsensusConfig::for_committee(Committee::new(7).unwrap());
+    config.set_round_interval(ROUND_DURATION);
+    config.max_round_interval = Duration::from_secs(4);
+    proposer.server.view.timing = Timing::new(config, proposer.now);
+    for peer in (7 - crashed_count..7).map(ServerIndex) {
+        let input = ConsensusInput::Link { peer, event: LinkEvent::Disconnected };
+        proposer.server.handle_input(proposer.now, input);
+    }
+    let mut first_round = proposer.sign_reports(&[], 0, ServerSet::EMPTY);
+    first_round.truncate(6 - usize::from(crashed_count));
+    (proposer, first_round)
+}
+
+#[test]
+fn a_wait_for_a_core_lengthens_no_round_that_needs_every_voter() {
+    for (crashed_count, is_proposed) in [(1, false), (2, true)] {
+        let (mut proposer, first_round) = start_beside_crashes(crashed_count);
+        proposer.server.handle_input(proposer.now, ConsensusInput::CpuWait(Duration::from_secs(1)));
+        assert_eq!(proposer.propose_after(&first_round).is_some(), is_proposed, "{crashed_count}");
+    }
+}
+
+#[test]
+fn a_verification_backlog_delays_no_round_that_needs_every_voter() {
+    for (crashed_count, is_proposed) in [(1, false), (2, true)] {
+        let (mut proposer, mut first_round) = start_beside_crashes(crashed_count);
+        let (fixture, server) = (&proposer.fixture, &mut proposer.server);
+        let batch = fixture.sign_event().as_bytes().clone();
+        first_round[0] =
+            fixture.sign_vertex(1, &[], |body| body.batch = Some(BatchHeader::compute(&batch)));
+        receive_message(server, proposer.now, 1, ConsensusMessage::Batch(Payload(batch)));
+        assert!(proposer.propose_with_delay(Duration::ZERO, &first_round).is_none());
+        let own_vertices = [
+            proposer.server.view.authors.get_latest_vertex(ServerIndex(0)).cloned(),
+            proposer.propose_after(&[]),
+        ];
+        // Four peers reach the third round, which are more than `f` and no quorum.
+        let mut rounds = vec![first_round];
+        for own_vertex in own_vertices {
+            let parents = [&[own_vertex.unwrap()], &rounds.last().unwrap()[..]].concat();
+            let sign_vertex = |author| proposer.fixture.sign_vertex(author, &parents, |_| {});
+            rounds.push((1..=4).map(sign_vertex).collect());
+        }
+
+        let proposal = proposer.propose_with_delay(Duration::ZERO, &rounds[1..].concat());
+
+        assert_eq!(proposal.is_some(), is_proposed, "{crashed_count}");
+    }
+}
