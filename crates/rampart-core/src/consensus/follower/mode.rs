@@ -92,6 +92,11 @@ impl FollowerMode {
         self.last_window.is_busy
     }
 
+    /// Returns whether the consensus thread was busy for nearly all of the last window.
+    pub fn is_saturated(&self) -> bool {
+        self.last_window.is_saturated
+    }
+
     /// Returns the state that limits what peers can make this server spend.
     pub fn get_cpu_state(&self, now: Timestamp) -> CpuState {
         match self.is_active() {

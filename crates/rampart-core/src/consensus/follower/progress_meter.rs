@@ -79,6 +79,7 @@ pub(super) struct WindowSummary {
     /// Whether a new certificate has shown that a quorum advances.
     pub has_new_certificate: bool,
     pub is_busy: bool,
+    pub is_saturated: bool,
     /// Whether execution has reached the certificate that was known at the window's start.
     pub is_keeping_up: bool,
     pub ledger_busy_share: f64,
@@ -127,13 +128,14 @@ impl ProgressMeter {
             && lag > initial.get_lag()
             && lag + 1 >= self.max_lag
             && lag as f64 <= MAX_NEW_LAG_DURATION.div_duration_f64(progress.round_duration);
-        let is_lagging = is_busy && self.lag_duration > duration / 4
-            || consensus > duration.mul_f64(SATURATED_BUSY_SHARE);
+        let is_saturated = consensus > duration.mul_f64(SATURATED_BUSY_SHARE);
+        let is_lagging = is_busy && self.lag_duration > duration / 4 || is_saturated;
         (self.started_at, self.min_lag, self.max_lag) = (now, lag, lag);
         (self.behind_duration, self.lag_duration) = Default::default();
         Some(WindowSummary {
             duration,
             is_busy,
+            is_saturated,
             has_shortage,
             is_falling_behind,
             is_lagging,

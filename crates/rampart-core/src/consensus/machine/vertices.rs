@@ -11,6 +11,9 @@ use rampart_types::{Round, ServerIndex, Vertex, VertexId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// The rounds without a new quorum after which a server with late input requests vertices.
+const LATE_INPUT_ROUND_COUNT: u32 = 2;
+
 impl Consensus {
     /// Verifies the received vertices, and adds those whose parents are accepted to the DAG.
     pub(super) fn accept_vertices(&mut self) {
@@ -132,7 +135,7 @@ impl Consensus {
 
     /// Sends the requests for vertices that are due. `is_periodic` is set once in a repair interval.
     pub(super) fn request_vertices(&mut self, is_periodic: bool) {
-        if self.catch_up.skips_vertices() {
+        if self.catch_up.skips_vertices() || self.view.now < self.get_first_request_time() {
             return;
         }
         let Self { view, effects, .. } = self;
@@ -166,7 +169,19 @@ impl Consensus {
     /// Returns when [`Self::request_vertices`] next has work, apart from its periodic part.
     pub(super) fn get_vertex_request_deadline(&self) -> Option<Timestamp> {
         let deadline = self.synchronizer.get_deadline();
+        let deadline = deadline.map(|due_at| due_at.max(self.get_first_request_time()));
         deadline.filter(|_| !self.catch_up.skips_vertices())
+    }
+
+    /// Returns the time before which no vertex is requested. On a server that is short of CPU time most
+    /// missing ones wait in its own queues, which the duplicates would lengthen (Y0).
+    fn get_first_request_time(&self) -> Timestamp {
+        let Self { view, follower_mode, .. } = self;
+        let is_input_late = (view.cpu_shortage.is_active(view.now) || follower_mode.is_saturated())
+            && view.timing.has_spare_voters()
+            && self.network_round < view.get_base_round() + ROUND_FETCH_LAG;
+        let delay = view.timing.get_active_round_duration() * LATE_INPUT_ROUND_COUNT;
+        if is_input_late { view.timing.get_round_advanced_at() + delay } else { Timestamp::ZERO }
     }
 
     /// Returns the highest round of which vertices are kept.

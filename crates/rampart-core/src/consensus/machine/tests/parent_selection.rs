@@ -866,3 +866,26 @@ fn a_verification_backlog_delays_no_round_that_needs_every_voter() {
         assert_eq!(proposal.is_some(), is_proposed, "{crashed_count}");
     }
 }
+
+#[test]
+fn a_spare_voter_that_is_short_of_cpu_time_requests_parents_only_once_its_rounds_have_paused() {
+    for (crashed_count, cpu_wait_ms, expected_ms) in
+        [(0, 0, 0..200), (0, 260, 400..1000), (2, 260, 0..200)]
+    {
+        let (mut proposer, first_round) = start_beside_crashes(crashed_count);
+        let input = ConsensusInput::CpuWait(Duration::from_millis(cpu_wait_ms));
+        proposer.server.handle_input(proposer.now, input);
+        proposer.propose_after(&first_round);
+        let all_parents = proposer.fixture.sign_round(&proposer.fixture.sign_round(&[]));
+        let child = proposer.fixture.sign_vertex(1, &all_parents, |_| {});
+        receive_broadcasts(&mut proposer.server, proposer.now, &[child]);
+
+        let request_ms = (0..1000).step_by(20).find(|delay_ms| {
+            let now = proposer.now + Duration::from_millis(*delay_ms);
+            let messages = poll_messages(&mut proposer.server, now);
+            messages.iter().any(|(_, it)| matches!(it, ConsensusMessage::VerticesRequest { .. }))
+        });
+
+        assert!(request_ms.is_some_and(|it| expected_ms.contains(&it)), "{request_ms:?}");
+    }
+}
