@@ -103,8 +103,9 @@ export class Client {
   private async fetchWorkBits(): Promise<number> {
     const witnessCount = Math.min(this.federation.maxFaultyCount + 1, this.servers.urls.length);
     const fetchValue = async (url: string) => U32.parse((await this.positionTracker.fetchStatus(url, AbortSignal.timeout(HEDGE_DELAY_MS))).registration_work_bits, "registration_work_bits");
-    const values = await Promise.all(this.servers.urls.slice(0, 2 * witnessCount - 1).map((url) => fetchValue(url).catch(() => 0)));
-    return values.sort((left, right) => right - left)[witnessCount - 1]!;
+    const urls = this.servers.urls.filter((url) => this.positionTracker.isResponsive(url));
+    const values = await Promise.all(urls.slice(0, 2 * witnessCount - 1).map((url) => fetchValue(url).catch(() => 0)));
+    return values.sort((left, right) => right - left)[witnessCount - 1] ?? 0;
   }
 
   /**

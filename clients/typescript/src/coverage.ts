@@ -3,30 +3,44 @@
 
 import { classifyBody, listUnexplainedStubs } from "./bodies.js";
 import type { Federation } from "./federation.js";
-import type { Certificate, Entry } from "./formats.js";
+import type { Certificate, Checkpoint, Entry } from "./formats.js";
 import type { EntryQuery, Matches } from "./search.js";
 
 /** A page that advances by fewer positions, while some server offers more, is worth another request. */
 const MIN_ADVANCE = 1000;
 
-/** One server's verified page. `isComplete` is that server's claim. */
+/** The entries that match the filter; only their positions, which the server does not prove; or every entry, whatever the filter. */
+export type RequestKind = "matches" | "positions" | "scan";
+
+/** One server's page, whose entries are verified. `isComplete` is that server's claim. */
 export interface MatchReply extends Matches {
   url: string;
+  kind: RequestKind;
+  state: string | undefined;
   /** The first position that it has examined. */
   from: number;
+  /** The positions of its matches. */
+  positions: number[];
+  /** Without entries, it may be unverified. */
   certificate: Certificate | null;
-  /** Whether it has every entry up to `next`, whatever the filter. */
-  isUnfiltered: boolean;
+  /** Whether its entries have reached the request's `max_bytes`. */
+  isFull: boolean;
 }
 
 /** The part of the replies that needs no trust in any one server. `isComplete` only means that a reply has ended the query at `next`. */
 export interface CoveredPage extends Matches {
+  positionCount: number;
+  /** The number of witnesses that it has required. */
+  witnessCount: number;
   /** Whether a further reply would add little. */
   isSufficient: boolean;
-  /** Whether some reply has ended the query, at `next` or later. */
-  hasCompleteReply: boolean;
-  /** The servers that have examined all of it. */
-  urls: string[];
+  /** Whether it exceeds what the witnesses have examined. */
+  isScanned: boolean;
+  hasCurrentReply: boolean;
+  /** A reply with entries for all of it. */
+  source: MatchReply;
+  /** The longest log of the replies with entries. */
+  lastCheckpoint?: Checkpoint;
 }
 
 export const hasFilter = ({ account, kind, verdict, day, bodyPrefix }: EntryQuery) => [account, kind, verdict, day].some((value) => value !== undefined) || Boolean(bodyPrefix);
@@ -40,13 +54,32 @@ export function isMatch({ account, kind, verdict, day, bodyPrefix = "" }: EntryQ
   return pairs.every(([expected, actual]) => expected === undefined || expected === actual) && (event?.body ?? "").startsWith(bodyPrefix.toLowerCase());
 }
 
+export const countPositions = ({ from, next }: MatchReply) => Math.abs(next - from);
+
+/** Returns a function that counts the examined positions of a reply before its first match whose entry none of `replies` has. */
+export function createProvenCounter(replies: MatchReply[]): (reply: MatchReply) => number {
+  const provenPositions = new Set(replies.flatMap(({ kind, positions }) => (kind === "positions" ? [] : positions)));
+  return (reply) => reply.positions.reduce((count, position) => (provenPositions.has(position) ? count : Math.min(count, Math.abs(position - reply.from))), countPositions(reply));
+}
+
+/** Returns the largest count that the filtered replies of `witnessCount` distinct servers reach, or -1. */
+export function selectWitnessedCount(replies: MatchReply[], getCount: (reply: MatchReply) => number, witnessCount: number): number {
+  const counts = new Map<string, number>();
+  for (const reply of replies) if (reply.kind !== "scan") counts.set(reply.url, Math.max(counts.get(reply.url) ?? 0, getCount(reply)));
+  return [...counts.values()].sort((left, right) => right - left)[witnessCount - 1] ?? -1;
+}
+
 /** Returns the longest page that `replies` cover, unless that is empty before `knownPosition`. */
 export function combineReplies(federation: Federation, query: EntryQuery, replies: MatchReply[], witnessCount: number, knownPosition: number): CoveredPage | undefined {
   const from = replies[0]?.from ?? 0;
   const measureDistance = (position: number) => Math.abs(position - from);
-  const listCounts = (selected: MatchReply[]) => selected.map(({ next }) => measureDistance(next)).sort((left, right) => right - left);
-  const witnessedCount = listCounts(replies.filter(({ isUnfiltered }) => !isUnfiltered))[witnessCount - 1] ?? -1;
-  let count = Math.max(witnessedCount, ...listCounts(replies.filter(({ isUnfiltered }) => isUnfiltered)));
+  // Only a reply with entries is checked against the cursor, so no page exceeds them.
+  const entryReplies = replies.filter(({ kind }) => kind !== "positions").sort((left, right) => countPositions(right) - countPositions(left));
+  const [source] = entryReplies;
+  if (!source) return undefined;
+  const witnessedCount = selectWitnessedCount(replies, createProvenCounter(replies), witnessCount);
+  const scannedCount = Math.max(-1, ...replies.filter(({ kind }) => kind === "scan").map(countPositions));
+  let count = Math.min(Math.max(witnessedCount, scannedCount), countPositions(source));
   if (count < 0) return undefined;
 
   // For each distance from `from`: the entry, with its body if any reply has it, and its senders.
@@ -70,14 +103,18 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
   const next = query.order === "desc" ? from - count : from + count;
   const isComplete = replies.some((reply) => reply.next === next && reply.isComplete);
   const isKnownEnd = isComplete && (isPastLastPosition(query, next) || next > knownPosition);
-  const maxCount = listCounts(replies)[0]!;
+  const maxCount = Math.max(...replies.map(countPositions));
   if (count === 0 && !(isKnownEnd && maxCount === 0)) return undefined;
   return {
     entries,
     next,
     isComplete,
-    isSufficient: isKnownEnd || entries.length === query.limit || count >= Math.min(maxCount, MIN_ADVANCE),
-    hasCompleteReply: replies.some((reply) => reply.isComplete),
-    urls: replies.filter((reply) => measureDistance(reply.next) >= count).map(({ url }) => url),
+    isSufficient: isKnownEnd || entries.length === query.limit || (source.isFull && count === countPositions(source)) || count >= Math.min(maxCount, MIN_ADVANCE),
+    positionCount: count,
+    witnessCount,
+    isScanned: scannedCount > witnessedCount,
+    hasCurrentReply: replies.some(({ state }) => state === "current"),
+    source,
+    lastCheckpoint: entryReplies.flatMap(({ certificate }) => certificate?.checkpoint ?? []).sort((left, right) => right.log_size - left.log_size)[0],
   };
 }

@@ -21,7 +21,7 @@ const FEED_WAIT_MS = 2000;
 /** The server's limit on `limit`. */
 const MAX_PAGE_ENTRY_COUNT = 10_000;
 /** The limit on `max_bytes`. It holds 10,000 votes, and is below a server's own limit. */
-const MAX_PAGE_BYTES = 2 << 20;
+export const MAX_PAGE_BYTES = 2 << 20;
 
 interface PageRequest {
   firstPosition: number;

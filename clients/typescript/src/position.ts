@@ -26,6 +26,8 @@ const EMPTY_CHECKPOINT = { commit_index: 0, log_size: 0, log_root: hashBytes(new
 /** Returns whether the same request may succeed later. */
 const isTransient = (error: unknown) => !(error instanceof VerificationError || error instanceof SyntaxError || (error instanceof ApiError && error.status === 404));
 
+export const mayHaveMissedResume = (state: string | undefined) => state === "no_quorum" || state === "halted";
+
 /** Knows the newest checkpoint that a certificate has proved. No server can forge it, or replace it by an older one. */
 export class PositionTracker {
   private verifiedCheckpoint?: Certificate["checkpoint"];
@@ -194,15 +196,14 @@ export class PositionTracker {
   }
 
   /** Starts the poll that `confirmEpoch` needs, so that it runs beside the caller's request. Returns the `requestTime` for that call. */
-  startConfirmation(): number {
-    const requestTime = performance.now();
+  startConfirmation(requestTime = performance.now()): number {
     if (this.servers.urls.length > 1 && this.pollTime + MAX_POLL_AGE_MS < requestTime) void this.joinEpochPoll();
     return requestTime;
   }
 
   /** Precedes the use of a reply whose label has `state`. Waits for a poll of all servers that is as recent as `requestTime`, or as the reply if that server may have missed a resume. */
   async confirmEpoch(requestTime: number, state: string | undefined): Promise<void> {
-    const minPollTime = state === "no_quorum" || state === "halted" ? performance.now() : requestTime - MAX_POLL_AGE_MS;
+    const minPollTime = mayHaveMissedResume(state) ? performance.now() : requestTime - MAX_POLL_AGE_MS;
     while (this.servers.urls.length > 1 && this.pollTime < minPollTime) await this.joinEpochPoll();
   }
 
@@ -246,7 +247,10 @@ export class PositionTracker {
         });
         this.unresponsiveDeadlines.delete(url);
       } catch {
-        if (signal.aborted && isResponsive && !callerSignal.aborted) this.unresponsiveDeadlines.set(url, performance.now() + 2 * INACTIVITY_TIMEOUT_MS);
+        if (signal.aborted && isResponsive && !callerSignal.aborted) {
+          this.unresponsiveDeadlines.set(url, performance.now() + 2 * INACTIVITY_TIMEOUT_MS);
+          this.servers.demoteServer(url);
+        }
       }
       controller.abort(null);
       if (isComplete()) completion.abort(null);
@@ -255,7 +259,8 @@ export class PositionTracker {
     await Promise.race([Promise.all(urls.map(askServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
   }
 
-  private isResponsive(url: string): boolean {
+  /** Returns false for a server that has recently timed out, and has not replied since. */
+  isResponsive(url: string): boolean {
     return performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);
   }
 

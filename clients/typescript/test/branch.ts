@@ -18,6 +18,7 @@ const { genesis } = new SyntheticLog(4, 1).federation;
 const account = new Account("07".repeat(32));
 const findSplit = (start: number, end: number) => start + 2 ** Math.ceil(Math.log2(end - start) - 1);
 
+export const asksForPositions = (request: IncomingMessage) => Boolean(request.headers.accept?.includes("positions"));
 export const createFederation = () => new Federation(genesis);
 export const signEvent = (kind: EventKind, body: string | Uint8Array, nonce: number, expiryPosition = 1000) =>
   account.signEvent(createFederation(), { kind, body, expiryPosition, nonce: nonce.toString(16).padStart(16, "0") });
@@ -87,12 +88,13 @@ export class Branch {
   }
 
   /** Encodes the page of `query`. Of the filters it supports only `kind`. */
-  buildPage(query: URLSearchParams): Uint8Array {
+  buildPage(query: URLSearchParams, isPositionsOnly = false): Uint8Array {
     const [from, isDescending, kind] = [Number(query.get("from") ?? 1), query.get("order") === "desc", query.get("kind")];
     const isSelected = (entry: EventEntry) => (isDescending ? entry.position <= from : entry.position >= from) && (kind ?? entry.kind) === entry.kind;
     const matches = (isDescending ? [...this.entries].reverse() : this.entries).filter(isSelected);
     const entries = matches.splice(0, Number(query.get("limit"))).sort((left, right) => left.position - right.position);
     const positions = entries.map(({ position }) => position);
+    if (isPositionsOnly) entries.length = 0;
     const listHashes = (start: number, end: number, split = findSplit(start, end)): string[] => {
       if (!positions.some((position) => position > start && position <= end)) return [this.hashSubtree(start, end)];
       return end - start === 1 ? [] : [...listHashes(start, split), ...listHashes(split, end)];
@@ -114,7 +116,7 @@ export class Branch {
     if (path === "/v1/checkpoint") return sendJson(response, 200, { certificate: this.getCertificate() });
     if (path === "/v1/configurations") return sendJson(response, 200, { ...this.getChain(), configurations: this.transitions.slice(Number(query.get("after"))) });
     if (path === "/v1/proofs/inclusion") return sendJson(response, 200, this.buildReceipt(Number(query.get("position"))));
-    if (path === "/v1/entries") return response.setHeader("Rampart-State", "current").end(this.buildPage(query));
+    if (path === "/v1/entries") return response.setHeader("Rampart-State", "current").end(this.buildPage(query, asksForPositions(request)));
     const isSubmission = request.method === "POST";
     const id = isSubmission ? computeEventId(createFederation(), JSON.parse((await request.toArray()).join("")) as SignedEvent) : path.split("/").at(-1);
     const entry = this.entries.find((other) => other.id === id);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Account, Client, type Entry, type EntryQuery, Federation } from "../src/index.js";
-import { checkMatches } from "../src/search.js";
+import { checkMatches } from "../src/matches.js";
 import { startCluster, startHttpServer, TEST_OPTIONS } from "./support.js";
 
 test("filtered reads are verified, and pass over a server that changes an entry", TEST_OPTIONS, async (context) => {

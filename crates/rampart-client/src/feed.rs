@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// The time for which a server holds a request at the end of the log.
 const POLL_WAIT: Duration = Duration::from_secs(2);
 /// The limit on `max_bytes`. It holds 10,000 votes, and is below a server's own limit.
-const MAX_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 /// The shortest time from a poll without entries to the next poll.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -67,6 +67,8 @@ pub struct Feed {
     rollback: Option<Box<Rollback>>,
     /// The poll of all servers that precedes the first delivery and the report of a rollback.
     epoch_poll: JoinSet<()>,
+    /// With this time, an earlier poll can replace the one before the first delivery.
+    request_time: Option<Instant>,
     has_ended: bool,
     stub_senders: StubSenders,
     slots: Vec<ServerSlot>,
@@ -89,13 +91,14 @@ impl Feed {
             delivered_log: DeliveredLog::new(client.get_federation().id, cursor),
             rollback: None,
             epoch_poll: JoinSet::new(),
+            request_time: None,
             has_ended: false,
             stub_senders: StubSenders::default(),
             last_position: Position(u64::MAX),
             is_caught_up: false,
             slots: client.servers.iter().map(|_| ServerSlot::default()).collect(),
             requests: JoinSet::new(),
-            next_server_index: client.get_preferred_index(),
+            next_server_index: 0,
             hedge_time: None,
             label: None,
             client,
@@ -106,6 +109,13 @@ impl Feed {
     #[must_use]
     pub fn with_last_position(self, last_position: Position) -> Self {
         Self { last_position, ..self }
+    }
+
+    /// Returns this feed, whose first page accepts a poll that has started since `request_time`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_request_time(self, request_time: Instant) -> Self {
+        Self { request_time: Some(request_time), ..self }
     }
 
     /// Returns whether the last page has reached the end of a `current` server's log, and of every
@@ -160,6 +170,7 @@ impl Feed {
             return Ok(Vec::new());
         }
         if self.hedge_time.is_none() {
+            self.next_server_index = self.client.get_preferred_index();
             self.start_due_requests();
             self.start_epoch_poll();
         }
@@ -197,8 +208,13 @@ impl Feed {
     }
 
     fn start_epoch_poll(&mut self) {
-        let client = self.client.clone();
-        self.epoch_poll.spawn(async move { client.refresh_known_epoch().await });
+        let (client, request_time) = (self.client.clone(), self.request_time.take());
+        self.epoch_poll.spawn(async move {
+            match request_time {
+                Some(time) => client.poll_unless_confirmed(time).await,
+                None => client.refresh_known_epoch().await,
+            }
+        });
     }
 
     /// Ends the feed if it has a conflict with the latest epoch. A later one may have restored the

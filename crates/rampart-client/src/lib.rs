@@ -38,7 +38,7 @@ pub use policy::{HEDGE_STEP_COUNT, race_requests};
 pub use rampart_types::api::FeedCursor;
 #[doc(hidden)]
 pub use request_size::RequestSize;
-pub use search::{EntryQuery, Matches};
+pub use search::{EntryQuery, MatchReader, Matches};
 pub use server::{EventStatus, ServerClient};
 pub use stream::{BulkReply, MessageStream, StreamMessage};
 pub use submission::{Refusal, SavedEvent, SubmitOutcome};

@@ -72,6 +72,15 @@ impl FederationClient {
         Ok(FeedCursor::new(&self.get_federation().id, position, epoch, log_root))
     }
 
+    /// Starts the poll that the first receipt needs, and prefers a server that answers. A submission
+    /// after this call overlaps that poll, and does not start at a frozen server.
+    #[doc(hidden)]
+    pub async fn select_responsive_server(&self) {
+        self.start_confirmation();
+        // The submission reports the servers' failures.
+        let _ = self.race_servers(|index| self.servers[index].get_checkpoint()).await;
+    }
+
     /// Returns the position once one of the servers that are catching up is in the live rounds.
     async fn fetch_live_position(&self, result: CheckpointPoll) -> Result<Position, ClientError> {
         let CheckpointPoll { server_index, label, catching_up_indexes } = result;
@@ -173,7 +182,10 @@ impl FederationClient {
             self.prefer_server(index);
             self.has_polled.store(true, Ordering::Relaxed);
         }
-        self.record_poll_time(start_time);
+        // A poll that has not waited for the silent servers confirms nothing without `f + 1` others.
+        if has_weak_quorum || self.list_server_indexes().all(|index| is_awaited(&index)) {
+            self.record_poll_time(start_time);
+        }
         self.check_chain()?;
         let reply = replies.iter().rfind(|it| it.label.state == ServerState::Current);
         let Some(&CheckpointReply { server_index, label, .. }) = reply.or(replies.first()) else {
@@ -203,19 +215,23 @@ impl FederationClient {
     /// Returns the `request_time` for that call.
     pub(crate) fn start_confirmation(&self) -> Instant {
         let request_time = Instant::now();
+        self.start_poll_unless_confirmed(request_time);
+        request_time
+    }
+
+    pub(crate) fn start_poll_unless_confirmed(&self, request_time: Instant) {
         if !self.is_confirmed(request_time) {
             let client = self.clone();
             tokio::spawn(async move { client.poll_unless_confirmed(request_time).await });
         }
-        request_time
     }
 
     /// Precedes the use of a reply with `label`. Waits for a poll of all servers that is as recent
     /// as `request_time`, or as the reply if that server may have missed a resume.
     pub(crate) async fn confirm_epoch(&self, request_time: Instant, label: Label) {
-        match label.state {
-            ServerState::NoQuorum | ServerState::Halted => self.refresh_known_epoch().await,
-            _ => self.poll_unless_confirmed(request_time).await,
+        match may_have_missed_resume(label) {
+            true => self.refresh_known_epoch().await,
+            false => self.poll_unless_confirmed(request_time).await,
         }
     }
 
@@ -309,7 +325,7 @@ impl FederationClient {
         self.servers.len() - self.lock_silent_indexes().len()
     }
 
-    fn lock_silent_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+    pub(crate) fn lock_silent_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
         self.silent_indexes.lock().expect("no holder of the lock panics")
     }
 
@@ -345,6 +361,10 @@ impl FederationClient {
             checkpoint: Some(checkpoint),
         })
     }
+}
+
+pub(crate) fn may_have_missed_resume(label: Label) -> bool {
+    matches!(label.state, ServerState::NoQuorum | ServerState::Halted)
 }
 
 fn list_indexes(replies: &[CheckpointReply], state: ServerState) -> Vec<usize> {

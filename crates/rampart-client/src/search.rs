@@ -1,26 +1,24 @@
 //! Verified reads of the entries that match a filter.
 
+mod collector;
 mod coverage;
+mod reader;
+mod request;
 
-use crate::continuity::{DeliveredLog, check_epoch};
-use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES, POLL_TIMEOUT};
+pub use reader::MatchReader;
+
+use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES};
 use crate::transport::MAX_PAGE_BYTES;
-use crate::{ClientError, ErrorCause, FederationClient, Rollback, ServerClient};
-use coverage::{CoveredPage, MatchReply, combine_replies};
-use futures::{StreamExt, stream::FuturesUnordered};
+use crate::{ClientError, ErrorCause, FederationClient, ServerClient};
 use rampart_types::api::{
-    BINARY_ENTRIES_MEDIA_TYPE, EntryFilter, EventBody, FeedCursor, Labelled, MAX_PAGE_ENTRY_COUNT,
-    MatchPage, Order, ReceiptError, ServerState,
+    BINARY_ENTRIES_MEDIA_TYPE, EntryFilter, EventBody, FeedCursor, Labelled, MatchPage, Order,
 };
-use rampart_types::{CommitCertificate, Entry, Position};
+use rampart_types::{Entry, Position};
 use serde_json::{Value, json};
-use std::{collections::VecDeque, time::Duration};
-use tokio::time::{Instant, sleep, timeout_at};
+use std::time::Duration;
 
-/// A page takes 4 s at 512 kbit/s, and holds over 1,000 votes.
-const PAGE_BYTES: usize = 4 * INITIAL_TRANSFER_BYTES;
-/// The pause before the next request for a page that the servers have yet to reach.
-const LAG_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The `max_bytes` of a read's first page. It takes 4 s at 512 kbit/s, and holds over 1,000 votes.
+const INITIAL_PAGE_BYTES: usize = 4 * INITIAL_TRANSFER_BYTES;
 
 /// Selects entries by their fields and positions. The default is the first 100 entries of the log.
 #[derive(Clone)]
@@ -60,13 +58,13 @@ pub struct Matches {
 
 impl EntryQuery {
     /// Always has `body_prefix`, so that the reply is a [`MatchPage`].
-    fn format_path(&self) -> String {
+    fn format_path(&self, max_bytes: usize, wait: Duration) -> String {
         let EntryFilter { account, kind, verdict, day, body_prefix } = &self.filter;
         let parameters = json!({
             "account": account, "kind": kind, "verdict": verdict, "day": day,
             "body_prefix": EventBody(body_prefix.clone()), "order": self.order,
-            "from": self.from, "to": self.to, "limit": self.limit, "max_bytes": PAGE_BYTES,
-            "wait_ms": self.get_wait().as_millis() as u64,
+            "from": self.from, "to": self.to, "limit": self.limit, "max_bytes": max_bytes,
+            "wait_ms": wait.as_millis() as u64,
         });
         let pairs =
             parameters.as_object().into_iter().flatten().filter_map(|(name, value)| match value {
@@ -126,9 +124,23 @@ impl ServerClient {
         &self,
         query: &EntryQuery,
     ) -> Result<Labelled<MatchPage>, ClientError> {
-        let request = self.build_get(&query.format_path());
-        let request = request.header(reqwest::header::ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
-        let (label, response) = self.send_request(request, query.get_wait()).await?;
+        let (wait, media_types) = (query.get_wait(), BINARY_ENTRIES_MEDIA_TYPE);
+        self.fetch_matches(query, INITIAL_PAGE_BYTES, wait, media_types, || {}).await
+    }
+
+    /// `media_types` is the value of `Accept`.
+    async fn fetch_matches(
+        &self,
+        query: &EntryQuery,
+        max_bytes: usize,
+        wait: Duration,
+        media_types: &str,
+        handle_headers: impl Fn(),
+    ) -> Result<Labelled<MatchPage>, ClientError> {
+        let request = self.build_get(&query.format_path(max_bytes, wait));
+        let request = request.header(reqwest::header::ACCEPT, media_types);
+        let (label, response) = self.send_request(request, wait).await?;
+        handle_headers();
         let page = borsh::from_slice(&self.read_body(response, MAX_PAGE_BYTES).await?);
         Ok(Labelled {
             label,
@@ -137,261 +149,25 @@ impl ServerClient {
     }
 }
 
-/// One request for a page of a query.
-#[derive(Clone, Copy)]
-struct MatchRequest {
-    server_index: usize,
-    /// Whether it asks for all entries, in place of the missing witnesses.
-    is_scan: bool,
-}
-
-/// Why the replies to a query cover no page.
-struct MissingPage {
-    error: ClientError,
-    /// Whether some reply was valid, but of an earlier log than the known one.
-    may_be_lag: bool,
-}
-
 impl FederationClient {
     /// Returns the first `query.limit` matches, or all up to the end of the query. It follows the
     /// cursor through any number of pages, with failover.
     ///
     /// While fewer than `f + 1` servers answer the filter, it reads all entries.
     pub async fn fetch_entries(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
-        let CoveredPage { mut matches, mut has_complete_reply, .. } =
-            self.fetch_covered_page(query).await?;
-        // The log may grow faster than the replies of `f + 1` servers agree on its end.
-        let last_position = self.get_known_position();
-        let (mut rotation_time, mut end_position) = (None, None);
+        let (mut reader, mut entries) = (MatchReader::new(self, query.clone()), Vec::new());
         loop {
-            // A scan may be slower than the log's growth, so its end is fixed once.
-            if has_complete_reply && query.order == Order::Ascending {
-                end_position.get_or_insert(self.get_known_position());
+            let page = reader.read_page(query.limit - entries.len()).await?;
+            entries.extend(page.entries);
+            if page.is_complete || entries.len() >= query.limit {
+                return Ok(Matches { entries, ..page });
             }
-            matches.is_complete &=
-                query.is_past_last_position(matches.next) || matches.next > last_position;
-            matches.is_complete |= end_position.is_some_and(|it| matches.next > it);
-            if matches.is_complete || matches.entries.len() >= query.limit {
-                return Ok(matches);
-            }
-            // A liar's short pages arrive before any hedge, so the servers take turns.
-            rotation_time.get_or_insert(Instant::now() + POLL_TIMEOUT);
-            if rotation_time.take_if(|time| *time <= Instant::now()).is_some() {
-                self.prefer_server(self.get_preferred_index() + 1);
-            }
-            let (from, limit) = (Some(matches.next), query.limit - matches.entries.len());
-            let cursor = matches.cursor;
-            let query = EntryQuery { from, limit, cursor, is_waiting: false, ..query.clone() };
-            let page = self.fetch_covered_page(&query).await?;
-            has_complete_reply = page.has_complete_reply;
-            matches.entries.extend(page.matches.entries);
-            matches = Matches { entries: matches.entries, ..page.matches };
         }
     }
 
     /// Returns one page of `query`. It can be short or empty before the query is complete.
     pub async fn fetch_match_page(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
-        let mut matches = self.fetch_covered_page(query).await?.matches;
-        matches.is_complete &=
-            query.is_past_last_position(matches.next) || matches.next > self.get_known_position();
-        Ok(matches)
-    }
-
-    async fn fetch_covered_page(&self, query: &EntryQuery) -> Result<CoveredPage, ClientError> {
-        query.cursor.iter().try_for_each(|it| it.verify_checksum(&self.get_federation().id))?;
-        let mut query = query.clone();
-        if query.order == Order::Descending && query.from.is_none() && self.servers.len() > 1 {
-            // All servers must examine the same positions.
-            query.from = Some(self.fetch_current_position().await?).filter(|it| it.0 > 0);
-        }
-        let mut retry_deadline = None;
-        let result = loop {
-            match self.collect_replies(&query).await {
-                // The client can learn of a transition before the servers have a page after it.
-                Err(MissingPage { may_be_lag: true, .. })
-                    if Instant::now()
-                        < *retry_deadline.get_or_insert(Instant::now() + POLL_TIMEOUT) =>
-                {
-                    sleep(LAG_RETRY_DELAY).await
-                }
-                result => break result.map_err(|it| it.error),
-            }
-        };
-        let page = self.check_chain_at(query.cursor).and(result)?;
-        if let Some(index) = self.list_server_indexes().find(|it| page.server_indexes.contains(it))
-        {
-            self.prefer_server(index);
-        }
-        Ok(page)
-    }
-
-    /// Asks `f + 1` servers, and replaces those that fail or are slow. Once none is left, it asks
-    /// the same servers for all entries.
-    async fn collect_replies(&self, query: &EntryQuery) -> Result<CoveredPage, MissingPage> {
-        let (request_time, known_position) = (self.start_confirmation(), self.get_known_position());
-        let build_request = |server_index| MatchRequest { server_index, is_scan: false };
-        let mut queued_requests: VecDeque<_> =
-            self.list_server_indexes().map(build_request).collect();
-        let (mut requests, mut replies) = (FuturesUnordered::new(), Vec::<MatchReply>::new());
-        let mut start_count = if query.filter.is_empty() { 1 } else { self.count_witnesses() };
-        let (mut hedge_time, mut last_error) = (Instant::now() + HEDGE_DELAY, None);
-        let (mut page, mut has_valid_reply) = (None::<CoveredPage>, false);
-        loop {
-            // Without any reply, the query itself may be invalid.
-            let can_start = |it: &MatchRequest| !it.is_scan || !replies.is_empty();
-            for _ in 0..std::mem::take(&mut start_count).max(usize::from(requests.is_empty())) {
-                if let Some(request) = queued_requests.pop_front_if(|it| can_start(it)) {
-                    requests.push(async move {
-                        (request, self.fetch_reply(request, query, request_time).await)
-                    });
-                }
-            }
-            let (request, result) = match timeout_at(hedge_time, requests.next()).await {
-                Ok(Some(reply)) => reply,
-                Err(_) if page.is_none() => {
-                    start_count = (self.get_weak_quorum() - 1).max(1);
-                    hedge_time = Instant::now() + HEDGE_DELAY;
-                    continue;
-                }
-                _ => break,
-            };
-            if !request.is_scan && !query.filter.is_empty() && self.servers.len() > 1 {
-                let scan = MatchRequest { is_scan: true, ..request };
-                let first_scan_index = queued_requests.partition_point(|it| !it.is_scan);
-                let index = if result.is_ok() { first_scan_index } else { queued_requests.len() };
-                queued_requests.insert(index, scan);
-            }
-            let cause = result.as_ref().map_err(ClientError::get_cause);
-            has_valid_reply |= matches!(cause, Ok(_) | Err(Some(ErrorCause::RetiredSigners)));
-            match result {
-                Ok(reply) => replies.push(reply),
-                Err(error) if error.is_final() => {
-                    return Err(MissingPage { error, may_be_lag: false });
-                }
-                Err(error) => (start_count, last_error) = (1, Some(error)),
-            }
-            replies.retain(|reply| {
-                reply.checkpoint.is_none_or(|it| self.record_checkpoint(&it).is_ok())
-            });
-            page = combine_replies(self, query, &replies, known_position);
-            if page.as_ref().is_some_and(|it| it.is_sufficient) {
-                break;
-            }
-        }
-        page.ok_or_else(|| self.explain_missing_page(&replies, last_error, has_valid_reply))
-    }
-
-    fn explain_missing_page(
-        &self,
-        replies: &[MatchReply],
-        error: Option<ClientError>,
-        has_valid_reply: bool,
-    ) -> MissingPage {
-        let build_error = |index: usize, cause| ClientError::Server {
-            url: self.servers[index].get_url().to_owned(),
-            cause,
-        };
-        let policy = self.get_verifier().get_body_policy();
-        let withheld_error = replies.iter().find_map(|reply| {
-            let stub = reply.matches.entries.iter().find(|it| self.is_unexplained(&policy, it))?;
-            Some(build_error(reply.server_index, ReceiptError::Withheld(stub.position).into()))
-        });
-        let may_be_lag = has_valid_reply && withheld_error.is_none();
-        let error = withheld_error.or(error).unwrap_or_else(|| {
-            let reason = "the page ends before a certified position";
-            build_error(self.get_preferred_index(), ErrorCause::from_invalid_reply(reason))
-        });
-        MissingPage { error, may_be_lag }
-    }
-
-    /// An overloaded server is asked once more, after its `Retry-After`.
-    async fn fetch_reply(
-        &self,
-        MatchRequest { server_index, is_scan }: MatchRequest,
-        query: &EntryQuery,
-        request_time: Instant,
-    ) -> Result<MatchReply, ClientError> {
-        let mut query = query.clone();
-        if is_scan {
-            (query.filter, query.limit) = (EntryFilter::default(), MAX_PAGE_ENTRY_COUNT as usize);
-        }
-        let result = self.request_matches(server_index, &query, request_time).await;
-        let Some(delay) = result.as_ref().err().and_then(ClientError::get_overload_delay) else {
-            return result;
-        };
-        sleep(delay).await;
-        self.request_matches(server_index, &query, request_time).await
-    }
-
-    async fn request_matches(
-        &self,
-        server_index: usize,
-        query: &EntryQuery,
-        request_time: Instant,
-    ) -> Result<MatchReply, ClientError> {
-        let (server, verifier) = (&self.servers[server_index], self.get_verifier());
-        let Labelled { label, body: page } = server.get_matches(query).await?;
-        let verify = || {
-            page.certificate.iter().try_for_each(|it| verifier.verify_certificate(it))?;
-            page.verify_inclusion(&self.get_federation().id)
-        };
-        let mut entries = self.verify_reply(server, verify).await?;
-        self.update_body_policy(server, &entries).await;
-        verifier.get_body_policy().drop_bodies(&mut entries);
-        self.confirm_epoch(request_time, label).await;
-        let checkpoint = page.certificate.as_ref().map(|certificate| certificate.checkpoint);
-        server.attribute_error(checkpoint.iter().try_for_each(|it| self.record_checkpoint(it)))?;
-        if let Some((cursor, certificate)) = query.cursor.zip(page.certificate) {
-            self.check_cursor(server, cursor, certificate).await?;
-        }
-        let log_size = checkpoint.map(|it| it.log_size).unwrap_or_default();
-        let (is_current, is_ascending) =
-            (label.state == ServerState::Current, query.order == Order::Ascending);
-        // The newest entries of any other server may be old.
-        if !is_current && (query.from.is_none() && !is_ascending || query.from > Some(log_size)) {
-            return server.attribute_error(Err(ErrorCause::from_outdated_label(label)));
-        }
-        let from = query.from.unwrap_or(if is_ascending { Position(1) } else { log_size });
-        let is_unfiltered = query.filter.is_empty();
-        let matches = query.check_page((entries, page.next), log_size, is_current).and_then(|it| {
-            let has_gap = is_unfiltered && it.entries.len() as u64 != from.0.abs_diff(it.next.0);
-            if has_gap { Err("the page omits an entry") } else { Ok(it) }
-        });
-        let matches = server.attribute_error(matches.map_err(ErrorCause::from_invalid_reply))?;
-        Ok(MatchReply { server_index, from, matches, checkpoint, is_unfiltered })
-    }
-
-    /// Fails unless the log of `server`, which has the verified `certificate`, lags or extends `cursor`.
-    async fn check_cursor(
-        &self,
-        server: &ServerClient,
-        cursor: FeedCursor,
-        mut certificate: CommitCertificate,
-    ) -> Result<(), ClientError> {
-        let mut tree = None;
-        if certificate.checkpoint.log_size > cursor.get_position() {
-            let page = server.get_page(cursor.get_position() + 1, 1, Duration::ZERO).await?.body;
-            let verify = || self.get_verifier().verify_page_with_stubs(&page);
-            tree = self.verify_reply(server, verify).await?.1;
-            let error = ErrorCause::from_invalid_reply("the page lacks a certified entry");
-            certificate =
-                server.attribute_error(page.certificate.filter(|_| tree.is_some()).ok_or(error))?;
-        }
-        let checkpoint = certificate.checkpoint;
-        server.attribute_error(check_epoch(&checkpoint, cursor.get_epoch()))?;
-        let log = DeliveredLog::new(self.get_federation().id, Some(cursor));
-        if log.find_conflict(&checkpoint, tree.as_ref()).is_none() {
-            return server.attribute_error(self.record_checkpoint(&checkpoint));
-        }
-        // Anyone can assemble an epoch's first certificate from the files of an abandoned resume.
-        if checkpoint.commit_index == checkpoint.commit_index.get_epoch().get_start_index() {
-            let reason = format!("its log differs at or before position {}", cursor.get_position());
-            return server.attribute_error(Err(ErrorCause::InvalidReply(reason)));
-        }
-        // A later epoch may have restored the entries.
-        self.refresh_known_epoch().await;
-        server.attribute_error(self.record_checkpoint(&checkpoint))?;
-        Err(ClientError::RolledBack(Box::new(Rollback { cursor, certificate })))
+        MatchReader::new(self, query.clone()).read_page(query.limit).await
     }
 }
 

@@ -5,28 +5,57 @@
 
 use super::{EntryQuery, Matches};
 use crate::FederationClient;
-use rampart_types::api::{EntryFilter, FeedCursor, Order};
+use rampart_types::api::{EntryFilter, FeedCursor, Label, Order, ServerState};
 use rampart_types::{Checkpoint, Entry, Position};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A page that advances by fewer positions, while some server offers more, is worth another request.
 const MIN_ADVANCE: u64 = 1000;
 
-/// One server's verified page.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    /// The entries that match the filter.
+    Matches,
+    /// Only their positions, which the server does not prove.
+    Positions,
+    /// Every entry, whatever the filter.
+    Scan,
+}
+
+/// One server's page, whose entries and checkpoint are verified.
 pub(super) struct MatchReply {
     pub server_index: usize,
+    pub kind: RequestKind,
+    pub label: Label,
     /// The first position that it has examined.
     pub from: Position,
     /// Its `is_complete` is that server's claim.
     pub matches: Matches,
+    /// The matches of a reply without entries.
+    pub unproven_positions: Vec<Position>,
     pub checkpoint: Option<Checkpoint>,
-    /// Whether it has every entry up to `next`, whatever the filter.
-    pub is_unfiltered: bool,
+    /// Whether its entries have reached the request's `max_bytes`.
+    pub is_full: bool,
 }
 
 impl MatchReply {
-    fn count_positions(&self) -> u64 {
+    pub fn count_positions(&self) -> u64 {
         self.from.0.abs_diff(self.matches.next.0)
+    }
+
+    /// Counts the examined positions before the first match whose entry none of `replies` has.
+    pub fn count_proven_positions(&self, replies: &[MatchReply]) -> u64 {
+        let is_proven = |position: &Position| {
+            let distance = self.from.0.abs_diff(position.0);
+            replies.iter().any(|reply| {
+                let entries = &reply.matches.entries;
+                let index =
+                    entries.partition_point(|it| self.from.0.abs_diff(it.position.0) < distance);
+                entries.get(index).is_some_and(|it| it.position == *position)
+            })
+        };
+        let positions = self.unproven_positions.iter().filter(|it| !is_proven(it));
+        positions.map(|it| self.from.0.abs_diff(it.0)).fold(self.count_positions(), u64::min)
     }
 }
 
@@ -34,12 +63,31 @@ impl MatchReply {
 pub(super) struct CoveredPage {
     /// Its `is_complete` only means that a reply has ended the query at `next`.
     pub matches: Matches,
+    pub position_count: u64,
+    /// The number of witnesses that it has required.
+    pub witness_count: usize,
     /// Whether a further reply would add little.
     pub is_sufficient: bool,
-    /// Whether some reply has ended the query, at `next` or later.
-    pub has_complete_reply: bool,
-    /// The servers that have examined all of it.
-    pub server_indexes: BTreeSet<usize>,
+    /// Whether it exceeds what the witnesses have examined.
+    pub is_scanned: bool,
+    pub has_current_reply: bool,
+    /// A server that has sent entries for all of it, and its checkpoint if that is the cursor's.
+    pub source: (usize, Option<Checkpoint>),
+}
+
+/// Returns the largest count that the filtered replies of `witness_count` distinct servers reach.
+pub(super) fn select_witnessed_count<'a>(
+    counts: impl Iterator<Item = (&'a MatchReply, u64)>,
+    witness_count: usize,
+) -> Option<u64> {
+    let mut server_counts = BTreeMap::<usize, u64>::new();
+    for (reply, count) in counts.filter(|it| it.0.kind != RequestKind::Scan) {
+        let max_count = server_counts.entry(reply.server_index).or_default();
+        *max_count = count.max(*max_count);
+    }
+    let mut counts = Vec::from_iter(server_counts.into_values());
+    counts.sort_unstable();
+    counts.into_iter().rev().nth(witness_count - 1)
 }
 
 /// Returns the longest page that `replies` cover, unless that is empty before `known_position`.
@@ -50,12 +98,14 @@ pub(super) fn combine_replies(
     known_position: Position,
 ) -> Option<CoveredPage> {
     let (from, witness_count) = (replies.first()?.from, client.count_witnesses());
-    let mut counts: Vec<_> =
-        replies.iter().filter(|it| !it.is_unfiltered).map(MatchReply::count_positions).collect();
-    counts.sort_unstable();
-    let witnessed_count = counts.iter().rev().nth(witness_count - 1).copied();
-    let scans = replies.iter().filter(|it| it.is_unfiltered);
-    let mut count = scans.map(MatchReply::count_positions).max().max(witnessed_count)?;
+    // Only a reply with entries is checked against the cursor, so no page exceeds them.
+    let entry_replies = replies.iter().filter(|it| it.kind != RequestKind::Positions);
+    let source = entry_replies.clone().rev().max_by_key(|it| it.count_positions())?;
+    let counts = replies.iter().map(|it| (it, it.count_proven_positions(replies)));
+    let witnessed_count = select_witnessed_count(counts, witness_count);
+    let scans = replies.iter().filter(|it| it.kind == RequestKind::Scan);
+    let scanned_count = scans.map(MatchReply::count_positions).max();
+    let mut count = scanned_count.max(witnessed_count)?.min(source.count_positions());
 
     // For each distance from `from`: the entry, with its body if any reply has it, and its senders.
     let mut candidates = BTreeMap::<u64, (&Entry, BTreeSet<usize>)>::new();
@@ -90,19 +140,23 @@ pub(super) fn combine_replies(
     if count == 0 && !(is_known_end && max_count == 0) {
         return None;
     }
-    let checkpoint = replies.iter().filter_map(|it| it.checkpoint).max_by_key(|it| it.log_size);
-    let cursor = checkpoint.map(|it| {
+    let compute_cursor = |it: Checkpoint| {
         let epoch = it.commit_index.get_epoch();
         FeedCursor::new(&client.get_federation().id, it.log_size, epoch, it.log_root)
-    });
-    let cursor = query.cursor.into_iter().chain(cursor).max_by_key(FeedCursor::get_position);
-    let covering_replies = replies.iter().filter(|it| it.count_positions() >= count);
+    };
+    let cursors = entry_replies.filter_map(|it| it.checkpoint).map(compute_cursor);
+    let cursor = query.cursor.into_iter().chain(cursors).max_by_key(FeedCursor::get_position);
+    let cursor_checkpoint = source.checkpoint.filter(|it| Some(compute_cursor(*it)) == cursor);
     Some(CoveredPage {
+        position_count: count,
+        witness_count,
         is_sufficient: is_known_end
             || entries.len() == query.limit
+            || source.is_full && count == source.count_positions()
             || count >= max_count.min(MIN_ADVANCE),
-        has_complete_reply: replies.iter().any(|it| it.matches.is_complete),
-        server_indexes: covering_replies.map(|it| it.server_index).collect(),
+        is_scanned: scanned_count > witnessed_count,
+        has_current_reply: replies.iter().any(|it| it.label.state == ServerState::Current),
+        source: (source.server_index, cursor_checkpoint),
         matches: Matches { entries, next, is_complete, cursor },
     })
 }

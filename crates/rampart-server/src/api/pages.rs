@@ -8,8 +8,9 @@ use super::{Api, snapshot::Snapshot};
 use rampart_core::ledger::StoreError;
 use rampart_storage::{LogReader, Matches, SearchLimits};
 use rampart_types::api::{
-    BINARY_ENTRIES_MEDIA_TYPE, BINARY_MATCHES_MEDIA_TYPE, EntriesReply, EntryFilter, EntryPage,
-    ErrorReply, JsonEntry, Label, MAX_PAGE_ENTRY_COUNT, MatchPage, Order, list_multiproof_ranges,
+    BINARY_ENTRIES_MEDIA_TYPE, BINARY_MATCHES_MEDIA_TYPE, BINARY_POSITIONS_MEDIA_TYPE,
+    EntriesReply, EntryFilter, EntryPage, ErrorReply, JsonEntry, Label, MAX_PAGE_ENTRY_COUNT,
+    MatchPage, Order, list_multiproof_ranges,
 };
 use rampart_types::{CommitCertificate, Digest, Entry, MAX_EVENT_BYTES, Position, encode};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
@@ -53,6 +54,8 @@ struct PageRequest {
     max_bytes: usize,
     wait: Duration,
     is_binary: bool,
+    /// Whether a binary page of matches omits its proof and entries.
+    is_positions_only: bool,
 }
 
 impl PageRequest {
@@ -85,6 +88,7 @@ impl PageRequest {
                 as usize,
             wait: request::check_wait(query.wait_ms.unwrap_or(0))?,
             is_binary: head.accepts_binary_entries,
+            is_positions_only: head.accepts_positions,
         })
     }
 
@@ -182,7 +186,7 @@ async fn get_matches(
             }
             job_lease.start_page();
             Ok(Ok(match is_binary {
-                true => build_match_page(log, &job_snapshot, matches)?,
+                true => build_match_page(log, &job_snapshot, matches, job_page.is_positions_only)?,
                 false => build_json_page(job_snapshot.get_label(), &matches.entries, matches.next),
             }))
         };
@@ -268,16 +272,21 @@ fn build_match_page(
     log: &LogReader,
     snapshot: &Snapshot,
     matches: Matches,
+    is_positions_only: bool,
 ) -> Result<reply::Reply, StoreError> {
     let (Matches { mut entries, next }, mut bytes) = (matches, Vec::new());
     entries.sort_by_key(|entry| entry.position);
-    entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
     let positions: Vec<_> = entries.iter().map(|entry| entry.position).collect();
-    let proof =
-        prove_leaves(log, snapshot.position, &Vec::from_iter(positions.iter().map(|it| it.0 - 1)))?;
+    let (entries, media_type) = match is_positions_only {
+        true => (Vec::new(), BINARY_POSITIONS_MEDIA_TYPE),
+        false => (entries, BINARY_MATCHES_MEDIA_TYPE),
+    };
+    entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+    let leaf_indexes = Vec::from_iter(entries.iter().map(|entry| entry.position.0 - 1));
+    let proof = prove_leaves(log, snapshot.position, &leaf_indexes)?;
     let certificate = snapshot.certificate.as_deref().cloned();
     let page = MatchPage { next, positions, certificate, proof, encoded_entries: bytes.into() };
-    Ok(reply::build_reply(snapshot.get_label(), BINARY_MATCHES_MEDIA_TYPE, encode(&page)))
+    Ok(reply::build_reply(snapshot.get_label(), media_type, encode(&page)))
 }
 
 #[cfg(test)]

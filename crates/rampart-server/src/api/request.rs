@@ -3,7 +3,8 @@
 use super::{route::Route, shares::Lease};
 use http::{Method, Uri};
 use rampart_types::api::{
-    BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, ErrorCode, ErrorReply, MAX_WAIT_MS,
+    BINARY_ENTRIES_MEDIA_TYPE, BINARY_POSITIONS_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, ErrorCode,
+    ErrorReply, MAX_WAIT_MS,
 };
 use rampart_types::{MAX_JSON_INTEGER, Position};
 use serde::de::DeserializeOwned;
@@ -25,6 +26,8 @@ pub(super) struct RequestHead {
     pub is_bulk: bool,
     /// Whether `Accept` names binary pages.
     pub accepts_binary_entries: bool,
+    /// Whether `Accept` names the positions of matches.
+    pub accepts_positions: bool,
     pub accepts_gzip: bool,
     /// The value of `Content-Length`, or 0. The transport has validated it.
     pub content_length: u64,
@@ -57,6 +60,7 @@ impl RequestHead {
             uri,
             is_bulk: false,
             accepts_binary_entries: false,
+            accepts_positions: false,
             accepts_gzip: false,
             content_length: 0,
             last_event_id: None,
@@ -72,6 +76,7 @@ impl RequestHead {
             self.content_length = length.unwrap_or(0);
         } else if name.eq_ignore_ascii_case("accept") {
             self.accepts_binary_entries |= has_list_item(value, BINARY_ENTRIES_MEDIA_TYPE);
+            self.accepts_positions |= has_list_item(value, BINARY_POSITIONS_MEDIA_TYPE);
         } else if name.eq_ignore_ascii_case("accept-encoding") {
             self.accepts_gzip |= super::compression::accepts_gzip(value);
         } else if name.eq_ignore_ascii_case("last-event-id") && !value.is_empty() {

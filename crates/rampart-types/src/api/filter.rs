@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_BODY_PREFIX_BYTES: usize = 256;
 /// The media type of a [`MatchPage`].
 pub const BINARY_MATCHES_MEDIA_TYPE: &str = "application/vnd.rampart.matches.v1";
+/// The media type of a [`MatchPage`] without its proof and entries.
+pub const BINARY_POSITIONS_MEDIA_TYPE: &str = "application/vnd.rampart.positions.v1";
 
 /// The conditions that an entry must all meet. The default has none.
 #[derive(Clone, Default, PartialEq, Eq)]

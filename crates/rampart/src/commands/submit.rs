@@ -164,10 +164,9 @@ async fn prepare_event(
                     ),
                     result => result?,
                 };
-                // The first receipt needs this poll anyway, and it replaces a frozen server.
                 if arguments.connection.has_several_servers() {
                     let poll_timeout = (deadline - Instant::now()) / 2;
-                    let _ = timeout(poll_timeout, client.fetch_certified_position()).await;
+                    let _ = timeout(poll_timeout, client.select_responsive_server()).await;
                 }
                 event
             }

@@ -5,7 +5,7 @@ use super::tail_filters::FilterArguments;
 use crate::output::{Output, describe_entry, print_diagnostic};
 use anyhow::Result;
 use clap::{Args, value_parser};
-use rampart_client::{ClientError, EntryQuery, FederationClient, Feed, FeedCursor, RetryConfig};
+use rampart_client::{ClientError, EntryQuery, Feed, FeedCursor, MatchReader, RetryConfig};
 use rampart_types::api::{ErrorCode, JsonEntry};
 use rampart_types::{BodyStatus, Entry, MAX_JSON_INTEGER, Position};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -16,6 +16,7 @@ use std::{
     process::ExitCode,
     time::Duration,
 };
+use tokio::time::Instant;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const ROLLED_BACK_EXIT_CODE: u8 = 5;
@@ -91,19 +92,20 @@ async fn wait_for_closed_pipe() -> io::Result<()> {
 }
 
 async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCode> {
-    let mut feed = retry_first_requests(async || open_feed(arguments).await).await?;
+    // The poll of `open_feed` also confirms the first page.
+    let request_time = Instant::now();
+    let feed = retry_first_requests(async || open_feed(arguments).await).await?;
+    let mut feed = feed.with_request_time(request_time);
     let mut remaining_count = arguments.entry_count.unwrap_or(usize::MAX);
     let (filter, from) = (arguments.filters.build_filter(), Some(feed.get_next_position()));
-    let mut query = (!filter.is_empty()).then(|| EntryQuery {
-        filter,
-        from,
-        is_waiting: true,
-        cursor: feed.get_cursor(),
-        ..EntryQuery::default()
+    let mut match_reader = (!filter.is_empty()).then(|| {
+        let cursor = feed.get_cursor();
+        let query = EntryQuery { filter, from, is_waiting: true, cursor, ..EntryQuery::default() };
+        MatchReader::new(feed.get_client(), query).with_request_time(request_time)
     });
     while remaining_count > 0 {
-        let read_entries = async || match &mut query {
-            Some(query) => read_matches(feed.get_client(), query, remaining_count).await,
+        let read_entries = async || match &mut match_reader {
+            Some(reader) => reader.read_page(remaining_count).await.map(|it| it.entries),
             None => feed.read_entries().await,
         };
         let mut entries = match retry_request(read_entries).await {
@@ -124,18 +126,6 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Returns the next page of `query`, which may be empty, and advances its cursor.
-async fn read_matches(
-    client: &FederationClient,
-    query: &mut EntryQuery,
-    limit: usize,
-) -> Result<Vec<Entry>, ClientError> {
-    query.limit = limit;
-    let matches = client.fetch_match_page(query).await?;
-    (query.from, query.cursor) = (Some(matches.next), matches.cursor);
-    Ok(matches.entries)
 }
 
 /// Repeats `request` after every error that is not final.

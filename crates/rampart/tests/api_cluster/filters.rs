@@ -277,6 +277,26 @@ async fn the_client_and_tail_verify_matches() {
     }
 }
 
+#[tokio::test]
+async fn a_filtered_read_on_a_slow_link_downloads_each_body_about_once() {
+    use crate::client_faults::start_slow_proxy;
+    use rampart_client::EntryQuery;
+    use rampart_types::api::{EntryFilter, EntryKind};
+    let (cluster, link) = (start_cluster(4), std::sync::Arc::default());
+    let (signer, id) = (AccountSigner::for_test_account(0), cluster.federation.id);
+    let sign =
+        |it| signer.sign_event(&id, EventKind::Post, Position(1000), Nonce([it; 8]), &[0; 2000]);
+    cluster.save_events(&Vec::from_iter((0..100).map(|it| sign(it).unwrap()))).await;
+    cluster.wait_for_position(0, Position(100)).await;
+    // The page takes three hedge delays.
+    let urls = [(); 4].map(|()| start_slow_proxy(&cluster.get_url(0), &link, 70_000));
+    let filter = EntryFilter { kind: Some(EntryKind::Post), ..EntryFilter::default() };
+    let query = EntryQuery { filter, ..EntryQuery::default() };
+    let matches = cluster.connect_federation(&urls).fetch_entries(&query).await.unwrap();
+    let byte_count = *link.lock().unwrap();
+    assert!(matches.entries.len() == 100 && byte_count < 350_000, "downloaded {byte_count} bytes");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_descending_page_starts_at_the_position_of_its_label() {
     let cluster = TestCluster::start_with(1, |spec| {

@@ -19,6 +19,13 @@ pub fn start_mock_server(
 pub fn start_streaming_server(
     respond: impl Fn(&str, &TcpStream) -> std::io::Result<()> + Send + Sync + 'static,
 ) -> String {
+    start_server_with_headers(move |request_line, _, stream| respond(request_line, stream))
+}
+
+/// Like [`start_streaming_server`], but `respond` also gets the header lines.
+pub fn start_server_with_headers(
+    respond: impl Fn(&str, &[String], &TcpStream) -> std::io::Result<()> + Send + Sync + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (url, respond) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(respond));
     thread::spawn(move || {
@@ -27,9 +34,9 @@ pub fn start_streaming_server(
             thread::spawn(move || {
                 let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 let request_line = lines.next().unwrap_or_default();
-                lines.find(String::is_empty);
+                let headers = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
                 // The client may leave early, which is its decision.
-                let _ = respond(&request_line, &stream);
+                let _ = respond(&request_line, &headers, &stream);
                 let _ = std::io::copy(&mut stream, &mut std::io::sink());
             });
         }

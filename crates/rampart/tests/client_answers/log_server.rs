@@ -1,14 +1,18 @@
 //! Mock servers that serve a branch of a certified log with its chain.
 
 use crate::log::TestLog;
-use crate::mock_server::{build_reply, start_mock_server};
+use crate::mock_server::{build_reply, start_server_with_headers};
 use rampart_client::{FederationClient, RetryConfig};
 use rampart_types::api::*;
 use rampart_types::{crypto::deal_federation, *};
 use rand::SeedableRng;
 use serde_json::{Value, json};
+use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+
+/// Follows the request line if `Accept` asks for the positions of matches.
+pub const POSITIONS_SUFFIX: &str = " positions";
 
 /// A log with its chain. Members 0, 1 and 3 sign its certificates.
 #[derive(Clone)]
@@ -155,7 +159,7 @@ impl Branch {
     }
 
     /// Supports only the filter `kind`.
-    fn build_match_page(&self, request: &str, from: u64, limit: u64) -> MatchPage {
+    pub fn build_match_page(&self, request: &str, from: u64, limit: u64) -> MatchPage {
         let kind =
             read_parameter(request, "kind").map(|it| serde_json::from_value(json!(it)).unwrap());
         let filter = EntryFilter { kind, ..EntryFilter::default() };
@@ -171,13 +175,14 @@ impl Branch {
         } else {
             entries.drain(..excess_count).next_back().map_or(Position(0), |it| it.position)
         };
+        let positions: Vec<_> = entries.iter().map(|it| it.position).collect();
+        entries.retain(|_| !request.ends_with(POSITIONS_SUFFIX));
         let mut encoded_entries = Vec::new();
         entries.iter().for_each(|entry| entry.encode_into(&mut encoded_entries));
-        let positions: Vec<_> = entries.iter().map(|it| it.position).collect();
         MatchPage {
             next,
             certificate: Some(self.log.certify()),
-            proof: if positions.is_empty() {
+            proof: if entries.is_empty() {
                 Vec::new()
             } else {
                 self.log.build_multiproof(positions.clone())
@@ -224,9 +229,12 @@ impl LogServer {
     ) -> Self {
         let branch = Arc::new(Mutex::new(Arc::new(branch.clone())));
         let served_branch = branch.clone();
-        let url = start_mock_server(move |request| {
+        let url = start_server_with_headers(move |request, headers, mut stream| {
             let branch = served_branch.lock().unwrap().clone();
-            Some(respond(&branch, request))
+            let is_positions_only =
+                headers.iter().any(|it| it.contains(BINARY_POSITIONS_MEDIA_TYPE));
+            let suffix = if is_positions_only { POSITIONS_SUFFIX } else { "" };
+            stream.write_all(&respond(&branch, &format!("{request}{suffix}")))
         });
         Self { url, branch }
     }

@@ -10,3 +10,4 @@ mod log_server;
 #[path = "../api_cluster/mock_server.rs"]
 mod mock_server;
 mod reads;
+mod waits;

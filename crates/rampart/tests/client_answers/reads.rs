@@ -1,13 +1,14 @@
 //! Omitted matches, pruned events and the stubs of erasure orders.
 
-use crate::log_server::{Branch, LogServer, build_error, build_json};
+use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX, build_error, build_json};
+use crate::mock_server::build_reply;
 use rampart_client::{ClientError, EntryQuery, SubmitOutcome};
 use rampart_types::api::*;
 use rampart_types::*;
 use serde_json::json;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-fn build_query(kind: EntryKind, order: Order) -> EntryQuery {
+pub fn build_query(kind: EntryKind, order: Order) -> EntryQuery {
     let filter = EntryFilter { kind: Some(kind), ..EntryFilter::default() };
     EntryQuery { filter, order, ..EntryQuery::default() }
 }
@@ -58,6 +59,48 @@ async fn one_server_cannot_omit_a_match_even_if_no_other_answers_the_filter() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn invented_positions_neither_block_a_read_nor_make_one_server_two_witnesses() {
+    let mut branch = Branch::new(Parameters::default());
+    branch.log.append_event(EventKind::Moderation, b"ban", Verdict::Accepted);
+    let branch = branch.add_posts("later", 1);
+    let start_liar = |positions: Vec<Position>| {
+        LogServer::start_with(&branch, move |branch, request| {
+            let request = request.replace("kind=moderation", "kind=vote");
+            if !request.ends_with(POSITIONS_SUFFIX) {
+                return branch.build_reply(&request, None);
+            }
+            let positions = positions.clone();
+            let page = MatchPage { positions, ..branch.build_match_page(&request, 1, 100) };
+            build_reply(200, "current", &encode(&page))
+        })
+    };
+    let (inventing, omitting) = (start_liar(vec![Position(1)]), start_liar(Vec::new()));
+    let honest = LogServer::start(&branch, 50, None);
+    let failing = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::Unavailable, 1));
+    for servers in [
+        &[&honest, &inventing][..],
+        &[&failing, &inventing, &honest],
+        &[&failing, &omitting, &honest],
+    ] {
+        let query = build_query(EntryKind::Moderation, Order::Ascending);
+        let matches = branch.connect(servers).fetch_entries(&query).await.unwrap();
+        assert_eq!((&matches.entries[..], matches.is_complete), (&branch.log.entries[3..4], true));
+    }
+}
+
+#[tokio::test]
+async fn the_witnesses_of_a_first_page_are_counted_after_the_first_poll() {
+    let founders = Branch::new(Parameters::default());
+    let mut grown = founders.clone().replace_keys(&[4, 5, 6]);
+    grown.log.append_event(EventKind::Moderation, b"ban", Verdict::Accepted);
+    let grown = grown.add_posts("later", 1);
+    let liars = [0, 0].map(|delay_ms| LogServer::start(&founders, delay_ms, None));
+    let client = grown.connect(&[&liars[0], &liars[1], &LogServer::start(&grown, 100, None)]);
+    let query = build_query(EntryKind::Moderation, Order::Ascending);
+    assert_eq!(client.fetch_entries(&query).await.unwrap().entries, grown.log.entries[4..5]);
 }
 
 #[tokio::test]

@@ -1,0 +1,115 @@
+//! The sequence of a query's pages.
+
+use super::collector::{Collector, MissingPage, PageHints};
+use super::coverage::CoveredPage;
+use super::{EntryQuery, INITIAL_PAGE_BYTES, Matches};
+use crate::feed::MAX_PAGE_BYTES;
+use crate::policy::{HEDGE_DELAY, POLL_TIMEOUT};
+use crate::{ClientError, FederationClient};
+use rampart_types::{Position, api::Order};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The pause before the next request for a page that the servers have yet to reach.
+const LAG_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Reads the pages of a query in turn. A *read* lasts until a page is complete, and only its
+/// first page waits for a poll of all servers.
+#[doc(hidden)]
+pub struct MatchReader {
+    client: FederationClient,
+    query: EntryQuery,
+    /// `None` between reads.
+    read: Option<ReadState>,
+    request_time: Option<Instant>,
+}
+
+struct ReadState {
+    hints: PageHints,
+    /// The last position of an ascending read, once a `current` server has replied.
+    end_position: Option<Position>,
+    rotation_time: Instant,
+}
+
+impl MatchReader {
+    pub fn new(client: &FederationClient, query: EntryQuery) -> Self {
+        Self { client: client.clone(), query, read: None, request_time: None }
+    }
+
+    /// Returns this reader, whose first page accepts a poll that has started since `request_time`.
+    #[must_use]
+    pub fn with_request_time(self, request_time: Instant) -> Self {
+        Self { request_time: Some(request_time), ..self }
+    }
+
+    /// Returns the next page, of at most `limit` entries. After an error the call can be repeated.
+    pub async fn read_page(&mut self, limit: usize) -> Result<Matches, ClientError> {
+        let (start_time, previous_read) = (Instant::now(), self.read.take());
+        let request_time = self.request_time.take().unwrap_or(start_time);
+        let is_waiting = self.query.is_waiting && previous_read.is_none();
+        let query = EntryQuery { limit, is_waiting, ..self.query.clone() };
+        let mut read = previous_read.unwrap_or(ReadState {
+            hints: PageHints::default(),
+            end_position: None,
+            rotation_time: start_time + POLL_TIMEOUT,
+        });
+        let CoveredPage { mut matches, has_current_reply, is_scanned, source, .. } =
+            self.fetch_covered_page(query, &read.hints, request_time).await?;
+
+        // The log may grow faster than a scan, or than `f + 1` servers agree on its end.
+        if has_current_reply && self.query.order == Order::Ascending {
+            read.end_position.get_or_insert(self.client.get_known_position());
+        }
+        matches.is_complete &= self.query.is_past_last_position(matches.next);
+        matches.is_complete |= read.end_position.is_some_and(|it| matches.next > it);
+        (self.query.from, self.query.cursor) = (Some(matches.next), matches.cursor);
+
+        // A liar's short pages arrive before any hedge, so the servers take turns.
+        let (now, (server_index, checkpoint)) = (Instant::now(), source);
+        let is_rotating = read.hints.is_continuation && now >= read.rotation_time;
+        if is_rotating || !read.hints.is_continuation {
+            read.rotation_time = now + POLL_TIMEOUT;
+        }
+        self.client.prefer_server(server_index + usize::from(is_rotating));
+        let page_bytes = match now - start_time {
+            duration if duration < HEDGE_DELAY / 2 => MAX_PAGE_BYTES.min(2 * read.hints.page_bytes),
+            duration if duration < HEDGE_DELAY => read.hints.page_bytes,
+            _ => INITIAL_PAGE_BYTES,
+        };
+        let cursor_source = checkpoint.map(|it| (server_index, it));
+        read.hints = PageHints { is_continuation: true, page_bytes, is_scanned, cursor_source };
+        self.read = (!matches.is_complete).then_some(read);
+        Ok(matches)
+    }
+
+    async fn fetch_covered_page(
+        &self,
+        mut query: EntryQuery,
+        hints: &PageHints,
+        request_time: Instant,
+    ) -> Result<CoveredPage, ClientError> {
+        let client = &self.client;
+        query.cursor.iter().try_for_each(|it| it.verify_checksum(&client.get_federation().id))?;
+        if query.order == Order::Descending && query.from.is_none() && client.servers.len() > 1 {
+            // All servers must examine the same positions.
+            query.from = Some(client.fetch_current_position().await?).filter(|it| it.0 > 0);
+        }
+        // A later page does not wait for this poll, which informs the pages after it.
+        client.start_poll_unless_confirmed(request_time);
+        let mut retry_deadline = None;
+        let result = loop {
+            let request_time = (!hints.is_continuation).then_some(request_time);
+            match Collector::new(client, &query, hints).collect_page(request_time).await {
+                // The client can learn of a transition before the servers have a page after it.
+                Err(MissingPage { may_be_lag: true, .. })
+                    if Instant::now()
+                        < *retry_deadline.get_or_insert(Instant::now() + POLL_TIMEOUT) =>
+                {
+                    sleep(LAG_RETRY_DELAY).await
+                }
+                result => break result.map_err(|it| it.error),
+            }
+        };
+        client.check_chain_at(query.cursor).and(result)
+    }
+}

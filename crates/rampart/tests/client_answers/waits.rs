@@ -1,0 +1,124 @@
+//! The requests and waits that a silent server costs.
+
+use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX};
+use crate::reads::build_query;
+use rampart_client::SubmitOutcome;
+use rampart_types::api::{EntryKind, JsonEvent, Order};
+use rampart_types::{EventKind, Parameters, Verdict};
+use serde_json::json;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{process::Command, thread};
+
+type RequestLog = Arc<Mutex<Vec<(String, Instant)>>>;
+
+/// Starts a server that records its requests, and never answers those that contain `ignored_text`.
+fn start_recording_server(branch: &Branch, ignored_text: &'static str) -> (LogServer, RequestLog) {
+    let (requests, event) = (RequestLog::default(), branch.get_last_event());
+    let request_log = requests.clone();
+    let server = LogServer::start_with(branch, move |branch, request| {
+        request_log.lock().unwrap().push((request.to_owned(), Instant::now()));
+        while request.contains(ignored_text) {
+            thread::park();
+        }
+        branch.build_reply(&request.replace("limit=10000", "limit=1"), Some(&event))
+    });
+    (server, requests)
+}
+
+fn list_request_times(requests: &RequestLog, text: &str) -> Vec<Instant> {
+    requests.lock().unwrap().iter().filter(|it| it.0.contains(text)).map(|it| it.1).collect()
+}
+
+fn run_command(branch: &Branch, servers: &[&LogServer], arguments: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let event = json!(JsonEvent::from(&branch.get_last_event()));
+    for (name, json) in
+        [("genesis.json", json!(branch.log.federation.genesis)), ("event.json", event)]
+    {
+        std::fs::write(directory.path().join(name), json.to_string()).unwrap();
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rampart"));
+    command.args(arguments.split(' ')).args(["--genesis", "genesis.json"]).current_dir(&directory);
+    let output =
+        command.args(servers.iter().flat_map(|it| ["--server", &it.url])).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_scan_waits_for_a_frozen_witness_only_before_its_first_page() {
+    let mut branch = Branch::new(Parameters::default()).add_posts("earlier", 40);
+    branch.log.append_event(EventKind::Moderation, b"ban", Verdict::Accepted);
+    let (server, requests) = start_recording_server(&branch, "never");
+    let client = branch.connect(&[&server, &start_recording_server(&branch, "/").0]);
+    let (query, start_time) =
+        (build_query(EntryKind::Moderation, Order::Ascending), Instant::now());
+    assert_eq!(client.fetch_entries(&query).await.unwrap().entries, branch.log.entries[43..]);
+    assert!(start_time.elapsed() < Duration::from_secs(20), "each of 44 pages has waited");
+    assert!(list_request_times(&requests, "/v1/entries").len() < 60);
+}
+
+#[tokio::test]
+async fn later_reads_replace_a_witness_that_has_been_late() {
+    let branch = Branch::new(Parameters::default());
+    let [first, late, last] =
+        ["never", "/v1/entries", "never"].map(|it| start_recording_server(&branch, it));
+    let client = branch.connect(&[&first.0, &late.0, &last.0]);
+    for _ in 0..3 {
+        let matches = client.fetch_entries(&build_query(EntryKind::Post, Order::Ascending)).await;
+        assert_eq!(matches.unwrap().entries, branch.log.entries);
+    }
+    assert_eq!(list_request_times(&late.1, "/v1/entries").len(), 1);
+    assert!(!list_request_times(&last.1, POSITIONS_SUFFIX).is_empty());
+}
+
+#[test]
+fn tail_polls_once_before_its_first_entry() {
+    let branch = Branch::new(Parameters::default());
+    thread::scope(|scope| {
+        for arguments in ["tail --from 1 --count 1", "tail --from 1 --count 1 --kind post"] {
+            scope.spawn(|| {
+                let (server, requests) = start_recording_server(&branch, "never");
+                run_command(
+                    &branch,
+                    &[&start_recording_server(&branch, "/").0, &server],
+                    arguments,
+                );
+                assert_eq!(list_request_times(&requests, "/v1/checkpoint").len(), 1);
+            });
+        }
+    });
+}
+
+#[test]
+fn submit_sends_a_signed_event_during_the_first_poll_and_reports_it_after_that() {
+    let branch = Branch::new(Parameters::default());
+    let (server, requests) = start_recording_server(&branch, "never");
+    let (frozen, start_time) = (start_recording_server(&branch, "/").0, Instant::now());
+    run_command(&branch, &[&server, &frozen], "submit --event event.json");
+    let [poll_time, post_time] = ["GET", "POST"].map(|it| list_request_times(&requests, it)[0]);
+    let poll_timeout = Duration::from_secs(3);
+    assert!(post_time - poll_time < poll_timeout && start_time.elapsed() >= poll_timeout);
+}
+
+#[tokio::test]
+async fn signing_without_a_silent_server_does_not_confirm_a_receipt() {
+    let void = Branch::new(Parameters::default()).add_posts("void", 1);
+    let resumed = Branch::new(Parameters::default()).start_epoch(1).add_posts("new", 1);
+    let (event, request_count) = (void.get_last_event(), Mutex::new(0));
+    // The requests of the first poll and of the probe after it are lost.
+    let returning = LogServer::start_with(&resumed, move |branch, request| {
+        let mut count = request_count.lock().unwrap();
+        *count += 1;
+        let delay = Duration::from_millis(if *count <= 2 { 60_000 } else { 200 });
+        drop(count);
+        thread::sleep(delay);
+        branch.build_reply(request, None)
+    });
+    let client = void.connect(&[&LogServer::start(&void, 0, Some(&event)), &returning]);
+    for _ in 0..2 {
+        client.fetch_current_position().await.unwrap();
+    }
+    let outcome = client.submit(&event).await;
+    assert!(matches!(outcome, SubmitOutcome::Unknown(_)), "{outcome:?}");
+}
