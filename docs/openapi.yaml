@@ -88,6 +88,7 @@ paths:
             application/json: { schema: { $ref: "#/components/schemas/EntriesReply" } }
             application/vnd.rampart.entries.v1: {}
             application/vnd.rampart.matches.v1: {}
+            application/vnd.rampart.positions.v1: {}
         default: { $ref: "#/components/responses/Error" }
   /v1/stream:
     get:

@@ -1,5 +1,6 @@
 // Reads pages by the policy of docs/clients.md. A server whose page is mostly new is asked again at once. After each hedge
-// delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time.
+// delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time. If they only divide a slow link,
+// one of them continues, with a hedge delay that fits the link.
 
 import { createWithheldError, listWithheldStubs, StubSenders } from "./bodies.js";
 import { ByteReader } from "./codec.js";
@@ -8,6 +9,7 @@ import { ApiError, hasReason } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
 import { MAX_JSON_BYTES, type Reply } from "./http.js";
+import { LinkMeter } from "./link.js";
 import type { ComputeRoot } from "./merkle.js";
 import { computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, INITIAL_TRANSFER_BYTES, RETRY_DELAY_MS } from "./policy.js";
 import type { PositionTracker } from "./position.js";
@@ -28,6 +30,7 @@ interface PageRequest {
   maxBytes: number;
   controller: AbortController;
   startTime: number;
+  receivedBytes: number;
   /** Whether the server's chain has been fetched for the stubs of this page. */
   hasUpdatedPolicy?: boolean;
   result?: { reply: Reply } | { error: unknown };
@@ -50,6 +53,7 @@ export class FeedReader {
   private readonly controller = createSharedController();
   private readonly slots: ServerSlot[];
   private readonly stubSenders: StubSenders;
+  private readonly linkMeter = new LinkMeter();
   private nextSlotIndex = 0;
   private hedgeTime?: number;
   /** Ends the current sleep of `readPage`. */
@@ -105,6 +109,8 @@ export class FeedReader {
   private startDueRequests(): number {
     const [now, { slots }] = [performance.now(), this];
     if (this.hedgeTime !== undefined && now < this.hedgeTime) return this.hedgeTime;
+    const overdueTime = this.measureLink(now);
+    if (overdueTime !== undefined) return (this.hedgeTime = overdueTime);
     const maxOpenCount = this.hedgeTime === undefined ? 1 : Math.min(slots.length, Math.max(2, this.federation.maxFaultyCount + 1));
     let openCount = slots.filter(({ request }) => request).length;
     for (let visitCount = 0; visitCount < slots.length && openCount < maxOpenCount; visitCount++) {
@@ -118,6 +124,21 @@ export class FeedReader {
     return (this.hedgeTime = now + HEDGE_DELAY_MS);
   }
 
+  /** Precedes each hedge. Once the link is measured, it cancels all arriving pages but the most complete one, and returns the time at which that is overdue. */
+  private measureLink(now: number): number | undefined {
+    // A hedge is late after a slow consumer.
+    const isPunctual = now - (this.hedgeTime ?? -Infinity) < HEDGE_DELAY_MS;
+    if (!isPunctual || !this.hasBacklog() || this.slots.length === 1) return void this.linkMeter.cancelMeasurement();
+    if (!this.linkMeter.recordHedge(now)) return undefined;
+    const computeFraction = ({ request }: ServerSlot) => (request ? request.receivedBytes / request.maxBytes : 0);
+    const [keptSlot, ...otherSlots] = this.slots.filter((slot) => computeFraction(slot) > 0).sort((left, right) => computeFraction(right) - computeFraction(left));
+    for (const slot of otherSlots) {
+      slot.request!.controller.abort();
+      slot.request = undefined;
+    }
+    return keptSlot && now + this.linkMeter.computeHedgeDelay(now, keptSlot.request!.maxBytes);
+  }
+
   private hasBacklog(): boolean {
     return this.position <= this.positionTracker.getKnownPosition();
   }
@@ -127,10 +148,14 @@ export class FeedReader {
     if (limit < 1) return;
     // The first reply tells at once whether the feed starts at the end of the log.
     const waitMs = this.hedgeTime === undefined ? 0 : FEED_WAIT_MS;
-    const request: PageRequest = { firstPosition: this.position, maxBytes, controller: new AbortController(), startTime: performance.now() };
+    const request: PageRequest = { firstPosition: this.position, maxBytes, controller: new AbortController(), startTime: performance.now(), receivedBytes: 0 };
     const headers = { Accept: "application/vnd.rampart.entries.v1" };
+    const onBodyProgress = ({ length }: Uint8Array) => {
+      this.linkMeter.receivedBytes += length - request.receivedBytes;
+      request.receivedBytes = length;
+    };
     // The proof and the entry that reaches `maxBytes` fit `MAX_JSON_BYTES`.
-    const options = { signal: request.controller.signal, headers, waitMs, maxBytes: maxBytes + MAX_JSON_BYTES };
+    const options = { signal: request.controller.signal, headers, waitMs, maxBytes: maxBytes + MAX_JSON_BYTES, onBodyProgress };
     const fetchPage = async () => {
       const reply = await this.servers.sendRequest(slot.url, `/v1/entries?from=${this.position}&limit=${limit}&max_bytes=${maxBytes}&wait_ms=${waitMs}`, options);
       const { certificate } = PAGE_HEADER.decode(new ByteReader(reply.body));
@@ -195,8 +220,11 @@ export class FeedReader {
     if (2 * entries.length <= page.entries.length) return entries;
     // No hedged request has overtaken this page, so they only share a slow link.
     if (isFull && isSlow) this.cancelRequests(maxBytes);
-    this.hedgeTime = isFull ? performance.now() + HEDGE_DELAY_MS : previousHedgeTime;
-    this.requestPage(slot, Math.max(INITIAL_TRANSFER_BYTES, slot.pageBytes));
+    this.linkMeter.recordEntries();
+    if (isFull && !isSlow) this.linkMeter.cancelMeasurement();
+    const [now, nextBytes] = [performance.now(), Math.max(INITIAL_TRANSFER_BYTES, slot.pageBytes)];
+    this.hedgeTime = isFull ? now + this.linkMeter.computeHedgeDelay(now, nextBytes) : Math.min(previousHedgeTime, now + HEDGE_DELAY_MS);
+    this.requestPage(slot, nextBytes);
     return entries;
   }
 

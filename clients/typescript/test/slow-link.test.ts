@@ -90,7 +90,7 @@ test("a feed of the largest entries from 9 servers gets a ninth of a link at the
 
 test("a feed of the largest entries from 9 servers makes progress at 32 kbit/s", TEST_OPTIONS, async (context) => {
   const entryCount = await readOverSharedLink(context, 9, 250, 64);
-  assert.throws(() => assert.ok(entryCount > 0, "known issue client3-08: hedged requests fill the link"), /known issue client3-08/);
+  assert.ok(entryCount > 0, "hedged requests fill the link");
 });
 
 test("a feed works on a link on which the headers need 8 s", TEST_OPTIONS, async (context) => {

@@ -1,6 +1,7 @@
 //! The verified feed, followed across servers.
 
 use crate::continuity::{DeliveredLog, check_epoch};
+use crate::link_meter::LinkMeter;
 use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES, compute_backoff};
 use crate::withheld::StubSenders;
 use crate::{ClientError, ErrorCause, FederationClient, Rollback};
@@ -8,6 +9,7 @@ use rampart_types::api::{
     FeedCursor, Label, Labelled, MAX_PAGE_ENTRY_COUNT, PageTree, ServerState,
 };
 use rampart_types::{CommitCertificate, Entry, Position};
+use std::sync::{Arc, atomic::AtomicUsize, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -24,6 +26,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 struct ServerSlot {
     /// The open request, and its `max_bytes`.
     request: Option<(AbortHandle, usize)>,
+    /// The bytes that all its replies have had, and their number at the start of `request`.
+    received_bytes: Arc<AtomicUsize>,
+    earlier_bytes: usize,
     /// The size that this server's full pages have reached, or 0.
     page_bytes: usize,
     /// Whether it has failed since the last valid reply or reported error.
@@ -56,7 +61,8 @@ struct PageReply {
 /// stub; see [`FederationClient::classify_body`].
 ///
 /// A server whose page is mostly new is asked again at once. After each hedge delay without such
-/// a page that is full, further servers are asked in turn, up to `f + 1` at a time.
+/// a page that is full, further servers are asked in turn, up to `f + 1` at a time. If they only
+/// divide a slow link, one of them continues, with a hedge delay that fits the link.
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
@@ -77,6 +83,7 @@ pub struct Feed {
     next_server_index: usize,
     /// `None` before the first read.
     hedge_time: Option<Instant>,
+    link_meter: LinkMeter,
     label: Option<Label>,
 }
 
@@ -100,6 +107,7 @@ impl Feed {
             requests: JoinSet::new(),
             next_server_index: 0,
             hedge_time: None,
+            link_meter: LinkMeter::default(),
             label: None,
             client,
         }
@@ -294,6 +302,9 @@ impl Feed {
             Some(_) => self.client.count_hedged_servers(),
             None => 1,
         };
+        if let Some(hedge_time) = self.measure_link(now) {
+            return *self.hedge_time.insert(hedge_time);
+        }
         let mut open_count = self.count_open_requests();
         for _ in 0..self.slots.len() {
             if open_count >= max_open_count {
@@ -316,6 +327,29 @@ impl Feed {
         *self.hedge_time.insert(now + HEDGE_DELAY)
     }
 
+    /// Precedes each hedge. Once the link is measured, it cancels all arriving pages but the most
+    /// complete one, and returns the time at which that is overdue.
+    fn measure_link(&mut self, now: Instant) -> Option<Instant> {
+        // A hedge is late after a slow caller.
+        let is_punctual = self.hedge_time.is_some_and(|time| now - time < HEDGE_DELAY);
+        if !is_punctual || !self.has_backlog() || self.slots.len() == 1 {
+            self.link_meter.cancel_measurement();
+            return None;
+        }
+        let received_bytes = self.slots.iter().map(|it| it.received_bytes.load(Relaxed)).sum();
+        self.link_meter.record_hedge(now, received_bytes).then_some(())?;
+        let arriving_slots = self.slots.iter_mut().filter_map(|slot| {
+            let byte_count = slot.received_bytes.load(Relaxed) - slot.earlier_bytes;
+            let max_bytes = slot.request.as_ref().filter(|_| byte_count > 0)?.1;
+            Some((byte_count as f64 / max_bytes as f64, max_bytes, slot))
+        });
+        let mut arriving_slots = Vec::from_iter(arriving_slots);
+        arriving_slots.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let (_, max_bytes, _) = arriving_slots.pop()?;
+        arriving_slots.into_iter().filter_map(|it| it.2.request.take()).for_each(|it| it.0.abort());
+        Some(now + self.link_meter.compute_hedge_delay(now, max_bytes))
+    }
+
     fn count_open_requests(&self) -> usize {
         self.slots.iter().filter(|slot| slot.request.is_some()).count()
     }
@@ -332,11 +366,15 @@ impl Feed {
         let limit = MAX_PAGE_ENTRY_COUNT.min(further_count + 1);
         // The first reply tells at once whether the feed starts at the end of the log.
         let wait = self.hedge_time.map_or(Duration::ZERO, |_| POLL_WAIT);
+        let slot = &mut self.slots[server_index];
+        let received_bytes = slot.received_bytes.clone();
+        slot.earlier_bytes = received_bytes.load(Relaxed);
         let fetch_page = async move {
+            let handle_chunk = |length| _ = received_bytes.fetch_add(length, Relaxed);
             let (server, limits) =
                 (&client.servers[server_index], format!("limit={limit}&max_bytes={max_bytes}"));
             let (Labelled { label, body }, body_duration) =
-                server.get_timed_page(first_position, &limits, wait).await?;
+                server.get_timed_page(first_position, &limits, wait, handle_chunk).await?;
             let verify = || client.get_verifier().verify_page_with_stubs(&body);
             let (entries, tree) = client.verify_reply(server, verify).await?;
             client.update_body_policy(server, &entries).await;
@@ -405,7 +443,14 @@ impl Feed {
         }
         if is_mostly_new {
             let next_bytes = INITIAL_TRANSFER_BYTES.max(*page_bytes);
-            self.hedge_time = if is_full { Some(now + HEDGE_DELAY) } else { previous_hedge_time };
+            self.link_meter.record_entries();
+            if is_full && !is_slow {
+                self.link_meter.cancel_measurement();
+            }
+            self.hedge_time = match is_full {
+                true => Some(now + self.link_meter.compute_hedge_delay(now, next_bytes)),
+                false => previous_hedge_time.min(Some(now + HEDGE_DELAY)),
+            };
             self.start_request(server_index, next_bytes);
         }
         Ok(entries)

@@ -15,6 +15,8 @@ mod credentials;
 mod error;
 mod federation;
 mod feed;
+mod genesis;
+mod link_meter;
 mod lookup;
 mod membership;
 mod policy;
@@ -34,6 +36,8 @@ pub use credentials::redact_credentials;
 pub use error::{ClientError, ErrorCause, RefusedReply, escape_text};
 pub use federation::{FederationClient, RetryConfig};
 pub use feed::Feed;
+#[doc(hidden)]
+pub use genesis::fetch_federation;
 pub use policy::{HEDGE_STEP_COUNT, race_requests};
 pub use rampart_types::api::FeedCursor;
 #[doc(hidden)]

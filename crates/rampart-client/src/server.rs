@@ -14,9 +14,9 @@ use rampart_types::api::{
     JsonEntry, JsonEvent, Label, Labelled, Receipt, ReceiptReply, Status,
 };
 use rampart_types::crypto::AbsenceStatement;
-use rampart_types::{AccountKey, CommitCertificate, Day, Event, EventId, Federation, Position};
+use rampart_types::{AccountKey, CommitCertificate, Day, Event, EventId, Position};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -89,14 +89,6 @@ impl ServerClient {
     /// Returns the server's view of its peers and the DAG.
     pub async fn get_diagnostics(&self) -> Reply<Diagnostics> {
         self.get_limited_json("/v1/diagnostics", MAX_REPLY_BYTES).await
-    }
-
-    /// Returns the federation that the server claims. Only a genesis from a trusted source makes
-    /// receipts trustworthy.
-    pub async fn get_federation(&self) -> Reply<Federation> {
-        let Labelled { label, body } = self.get_text("/v1/genesis", MAX_REPLY_BYTES).await?;
-        let federation = Federation::from_json(&body).map_err(ErrorCause::from_invalid_reply);
-        Ok(Labelled { label, body: self.attribute_error(federation)? })
     }
 
     /// Returns the Prometheus metrics.
@@ -186,7 +178,7 @@ impl ServerClient {
     /// Returns at most `limit` entries from position `from`, in binary and with their proof.
     /// If the log ends before `from`, the server waits up to `wait` for it to grow.
     pub async fn get_page(&self, from: Position, limit: u64, wait: Duration) -> Reply<EntryPage> {
-        Ok(self.get_timed_page(from, &format!("limit={limit}"), wait).await?.0)
+        Ok(self.get_timed_page(from, &format!("limit={limit}"), wait, drop).await?.0)
     }
 
     /// Returns a page within the query parameters `limits`, and the duration of its body.
@@ -195,9 +187,10 @@ impl ServerClient {
         from: Position,
         limits: &str,
         wait: Duration,
+        handle_chunk: impl Fn(usize),
     ) -> Result<(Labelled<EntryPage>, Duration), ClientError> {
         let path = format!("/v1/entries?from={from}&{limits}&wait_ms={}", wait.as_millis());
-        let (page, duration) = self.fetch_page(&path, wait).await?;
+        let (page, duration) = self.fetch_page(&path, wait, handle_chunk).await?;
         if page.body.first_position != from {
             let reason = format!("page starts at {}; expected {from}", page.body.first_position);
             return self.attribute_error(Err(ErrorCause::InvalidReply(reason)));
@@ -209,7 +202,7 @@ impl ServerClient {
     /// stripe of over 4 MiB, or one from a busy server, ends early.
     pub async fn get_stripe(&self, index: u64, offset: u64) -> Reply<EntryPage> {
         Ok(self
-            .fetch_page(&format!("/v1/stripes/{index}?offset={offset}"), Duration::ZERO)
+            .fetch_page(&format!("/v1/stripes/{index}?offset={offset}"), Duration::ZERO, drop)
             .await?
             .0)
     }
@@ -218,11 +211,13 @@ impl ServerClient {
         &self,
         path: &str,
         wait: Duration,
+        handle_chunk: impl Fn(usize),
     ) -> Result<(Labelled<EntryPage>, Duration), ClientError> {
         let request = self.build_get(path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
         let (label, response) = self.send_request(request, wait).await?;
         let start_time = Instant::now();
-        let bytes = self.read_body(response, MAX_PAGE_BYTES).await?;
+        let bytes = read_body(response, MAX_PAGE_BYTES, self.reply_timeout, handle_chunk).await;
+        let bytes = self.attribute_error(bytes)?;
         let page = borsh::from_slice(&bytes).map_err(ErrorCause::from_invalid_reply);
         let page: EntryPage = self.attribute_error(page)?;
         Ok((Labelled { label, body: page }, start_time.elapsed()))
@@ -280,7 +275,17 @@ impl ServerClient {
         request: RequestBuilder,
         wait: Duration,
     ) -> Result<(Label, Response), ClientError> {
-        let send = async { check_response(request.send().await?).await };
+        let send = async {
+            let (http, request) = request.build_split();
+            let request = request?;
+            let retry = (request.method() == Method::GET).then(|| request.try_clone()).flatten();
+            let response = match (http.execute(request).await.map_err(ErrorCause::from), retry) {
+                // The server's idle timeout can close a connection while a slow link delivers its last reply.
+                (Err(ErrorCause::Transport(_)), Some(request)) => http.execute(request).await?,
+                (result, _) => result?,
+            };
+            check_response(response).await
+        };
         let result = tokio::time::timeout(wait.saturating_add(self.reply_timeout), send).await;
         self.attribute_error(result.unwrap_or(Err(ErrorCause::Timeout)))
     }
@@ -290,7 +295,7 @@ impl ServerClient {
         response: Response,
         max_bytes: usize,
     ) -> Result<Bytes, ClientError> {
-        self.attribute_error(read_body(response, max_bytes, self.reply_timeout).await)
+        self.attribute_error(read_body(response, max_bytes, self.reply_timeout, drop).await)
     }
 
     async fn fetch_event_status(

@@ -147,25 +147,28 @@ pub(crate) async fn check_response(response: Response) -> Result<(Label, Respons
         return Ok((label, response));
     }
     let error: ErrorReply =
-        parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES, INACTIVITY_TIMEOUT).await?)?;
+        parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES, INACTIVITY_TIMEOUT, drop).await?)?;
     let reply = RefusedReply { http_status: status.as_u16(), label, error, retry_after };
     Err(ErrorCause::Refused(Box::new(reply)))
 }
 
 /// Reads a whole body of at most `max_bytes`. It times out after a silence of `reply_timeout`, or
-/// when it is that far behind the minimum rate.
+/// when it is that far behind the minimum rate. `handle_chunk` gets the length of each chunk.
 pub(crate) async fn read_body(
     mut response: Response,
     max_bytes: usize,
     reply_timeout: Duration,
+    handle_chunk: impl Fn(usize),
 ) -> Result<Bytes, ErrorCause> {
     let (mut body, start_time) = (BytesMut::new(), Instant::now());
     loop {
         let due_time = Instant::now().min(start_time + compute_transfer_time(body.len()));
+        let previous_length = body.len();
         let read = read_chunk(&mut response, &mut body, max_bytes);
         if !timeout_at(due_time + reply_timeout, read).await.unwrap_or(Err(ErrorCause::Timeout))? {
             return Ok(body.freeze());
         }
+        handle_chunk(body.len() - previous_length);
     }
 }
 

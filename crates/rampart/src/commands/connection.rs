@@ -5,7 +5,7 @@ use anyhow::Result;
 use clap::Args;
 use rampart_client::{
     ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, TransportConfig,
-    race_requests,
+    fetch_federation,
 };
 use rampart_types::{Federation, api::ReceiptVerifier};
 use std::{
@@ -95,8 +95,7 @@ impl ConnectionArguments {
                 self.trusted_federation.get_or_init(|| federation).clone()
             }
             (None, None) => {
-                let requests = servers.iter().map(ServerClient::get_federation);
-                Arc::new(race_requests(requests, servers.len()).await?.body)
+                Arc::new(fetch_federation(&servers, retry_config.submit_timeout).await?)
             }
         };
         let verifier = Arc::new(ReceiptVerifier::new(federation)?);

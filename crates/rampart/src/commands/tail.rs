@@ -103,6 +103,8 @@ async fn print_feed(arguments: &TailArguments, output: Output) -> Result<ExitCod
         let query = EntryQuery { filter, from, is_waiting: true, cursor, ..EntryQuery::default() };
         MatchReader::new(feed.get_client(), query).with_request_time(request_time)
     });
+    let last_position = feed.get_next_position().0.saturating_add(remaining_count as u64) - 1;
+    feed = feed.with_last_position(Position(last_position));
     while remaining_count > 0 {
         let read_entries = async || match &mut match_reader {
             Some(reader) => reader.read_page(remaining_count).await.map(|it| it.entries),

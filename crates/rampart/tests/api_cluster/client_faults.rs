@@ -440,6 +440,22 @@ async fn feed_downloads_a_backlog_from_one_of_several_honest_servers() {
 }
 
 #[tokio::test]
+async fn feed_stops_hedging_on_a_link_that_all_servers_share() {
+    let cluster = TestCluster::start(4, 1);
+    let events = Vec::from_iter((0..200).map(|nonce| cluster.sign_event(nonce, 1000, &[0; 2000])));
+    cluster.save_events(&events).await;
+    cluster.wait_for_position(0, Position(200)).await;
+    let link = Arc::default();
+    let urls = [(); 4].map(|()| start_slow_proxy(&cluster.get_url(0), &link, 25_000));
+    let mut feed = cluster.connect_federation(&urls).follow_feed(Position(1));
+    while feed.get_next_position() <= Position(200) {
+        timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap();
+    }
+    let copy_count = *link.lock().unwrap() as f64 / (200 * events[0].as_bytes().len()) as f64;
+    assert!(copy_count < 1.5, "downloaded {copy_count} copies of each event");
+}
+
+#[tokio::test]
 async fn a_bulk_submission_completes_on_an_uplink_too_slow_for_one_request() {
     let cluster = TestCluster::start(1, 1);
     let url = start_slow_proxy(&cluster.get_url(0), &Arc::default(), 100_000);

@@ -1,12 +1,14 @@
-//! The requests and waits that a silent server costs.
+//! The requests and waits that a silent server or a slow link costs.
 
 use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX};
+use crate::mock_server::start_streaming_server;
 use crate::reads::build_query;
-use rampart_client::SubmitOutcome;
+use rampart_client::{ServerClient, SubmitOutcome, TransportConfig, fetch_federation};
 use rampart_types::api::{EntryKind, JsonEvent, Order};
 use rampart_types::{EventKind, Parameters, Verdict};
 use serde_json::json;
-use std::sync::{Arc, Mutex};
+use std::io::Write;
+use std::sync::{Arc, Mutex, atomic::AtomicUsize, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{process::Command, thread};
 
@@ -121,4 +123,41 @@ async fn signing_without_a_silent_server_does_not_confirm_a_receipt() {
     }
     let outcome = client.submit(&event).await;
     assert!(matches!(outcome, SubmitOutcome::Unknown(_)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_read_is_repeated_once_if_its_connection_closes_without_a_reply() {
+    let (branch, request_count) = (Branch::new(Parameters::default()), AtomicUsize::new(0));
+    let url = start_streaming_server(move |request, mut stream| {
+        match request_count.fetch_add(1, Relaxed) {
+            0 => stream.shutdown(std::net::Shutdown::Both),
+            _ => stream.write_all(&branch.build_reply(request, None)),
+        }
+    });
+    ServerClient::new(&url).unwrap().get_checkpoint().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_genesis_below_the_minimum_rate_is_fetched_once_and_a_stalled_one_is_replaced() {
+    let branch = Branch::new(Parameters::default());
+    let (reply, request_count) =
+        (branch.build_reply("GET /v1/genesis", None), Arc::new(AtomicUsize::new(0)));
+    // The first half of the reply has the headers.
+    let connect_server = |pause: Duration| {
+        let (reply, request_count) = (reply.clone(), request_count.clone());
+        let url = start_streaming_server(move |_, mut stream| {
+            request_count.fetch_add(1, Relaxed);
+            stream.write_all(&reply[..reply.len() / 2])?;
+            thread::sleep(pause);
+            stream.write_all(&reply[reply.len() / 2..])
+        });
+        let config =
+            TransportConfig { reply_timeout: Duration::from_secs(2), ..Default::default() };
+        ServerClient::with_config(&url, &config).unwrap()
+    };
+    let servers = [3, 3].map(Duration::from_secs).map(connect_server);
+    let federation = fetch_federation(&servers, Duration::from_secs(60)).await.unwrap();
+    assert_eq!((federation.id, request_count.load(Relaxed)), (branch.log.federation.id, 1));
+    let servers = [600, 0].map(Duration::from_secs).map(connect_server);
+    fetch_federation(&servers, Duration::from_secs(1)).await.unwrap();
 }
