@@ -31,14 +31,14 @@ fn slots_are_decided_directly_while_liars_cut_off_f_servers() {
 #[test]
 #[should_panic(expected = "known issue X3")]
 fn slots_are_decided_directly_from_the_first_round_while_liars_cut_off_f_servers() {
-    let decision_counts = [3, 87].map(|seed| {
+    let decision_counts = [3, 87, 114000001].map(|seed| {
         let arguments = "--servers 61 --seconds 5 --behaviour withhold-from-some";
         let report = run_model(&format!("{COMMON_ARGUMENTS} {arguments} --seed {seed}"));
         let decision_count = report.counters["indirect_decision_count"];
         assert!(decision_count <= 2 * 41, "regression of X3: {report:?}");
         decision_count
     });
-    assert!(decision_counts == [0; 2], "known issue X3: {decision_counts:?} indirect decisions");
+    assert!(decision_counts == [0; 3], "known issue X3: {decision_counts:?} indirect decisions");
 }
 
 #[test]
@@ -101,6 +101,18 @@ fn commits_take_under_5_seconds_while_liars_reveal_their_vertices_to_one_server(
         report.quantiles[1]
     });
     assert_known_delay("K23", latencies.max().unwrap(), MAX_LATENCY, 16);
+}
+
+/// The liars and the followers exceed `f`, so the hidden vertices complete every quorum until a recall.
+#[test]
+fn followers_vote_again_while_liars_reveal_their_vertices_to_one_server() {
+    let report = run_model(
+        "--servers 31 --round-interval-ms 200 --max-round-interval-ms 400 --uplink-mbit 5 --rate 30 \
+         --warm-up-seconds 16 --seconds 4 --onset-round 48 --behaviour reveal-to-one --seed 1 \
+         --slow-server-count 2 --slow-server-cpu-percent 100 --slow-server-shortage-start-seconds 0",
+    );
+    assert_refused_percent(&report, 0);
+    assert!(report.quantiles[1] < Duration::from_secs(2), "{report:?}");
 }
 
 /// Below 32 servers there are no version checks, so the honest vertices reference the twins.

@@ -123,6 +123,8 @@ impl Consensus {
         let lacks_votes = self.follower_peers.has_recipients()
             && !self.catch_up.is_following()
             && (view.needs_followers(view.dag.get_authors(view.get_base_round() + 1))
+                // Rounds can continue on hidden vertices, but each then waits for a fetch.
+                || view.needs_followers(self.proposer.find_direct_authors(view))
                 || self.mempool.has_batch_awaiting_followers(view, USUAL_ACKNOWLEDGEMENT_ROUNDS)
                 || view.timing.is_stalled(view.now)
                 || self.certifier.is_overdue(view)

@@ -208,8 +208,8 @@ impl Consensus {
     }
 
     fn handle_request(&mut self, sender: ServerIndex, request: &ConsensusMessage) {
-        if let ConsensusMessage::VerticesRequest { authors, .. } = request {
-            self.proposer.observe_request(sender, **authors);
+        if let ConsensusMessage::VerticesRequest { round, authors } = request {
+            self.proposer.observe_request(&self.view, sender, (*round, **authors));
         }
         let Self { view, effects, batches, certifier, attestations, .. } = self;
         answer_request(view, effects, batches, certifier, attestations, sender, request);

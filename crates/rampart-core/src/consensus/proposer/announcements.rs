@@ -7,6 +7,9 @@ use crate::protocol::MAX_HELD_ROUND_COUNT;
 use rampart_types::{Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 
+/// The inverse of the share of the peers that have a vertex of a late honest author a round later, at the least.
+const WITNESS_DIVISOR: usize = 8;
+
 /// The announcements about one round.
 #[derive(Default)]
 struct RoundAnnouncements {
@@ -14,6 +17,8 @@ struct RoundAnnouncements {
     holders: ServerMatrix,
     /// The authors that this server has announced.
     sent_authors: ServerSet,
+    /// The peers that have requested vertices of the round from this server.
+    requesters: ServerSet,
 }
 
 /// The announcements about the rounds above the floor.
@@ -33,6 +38,13 @@ impl Announcements {
         let (window, server_count) = (compute_window(view), view.get_committee().get_size());
         for (round, authors) in slots.into_iter().filter(|(round, _)| window.contains(round)) {
             self.rounds.entry(round).or_default().holders.insert(server_count, sender, &authors);
+        }
+    }
+
+    /// Notes that `peer` has requested vertices of `round`.
+    pub fn add_requester(&mut self, view: &View, peer: ServerIndex, round: Round) {
+        if compute_window(view).contains(&round) {
+            self.rounds.entry(round).or_default().requesters.insert(peer);
         }
     }
 
@@ -88,6 +100,33 @@ impl Announcements {
         avoided: ServerSet,
     ) -> bool {
         (self.get_holders(round, author) - avoided).len() >= view.get_committee().get_weak_quorum()
+    }
+
+    /// Returns those of `authors` whose vertex of the round before `round` has an edge or an
+    /// announcement from few of the `witnesses`. Each witness has an accepted vertex in
+    /// `round`, and has sent its announcements with it. One that has requested vertices of the earlier
+    /// round does not count as a holder, because it may have them only from this server.
+    pub fn find_unwitnessed(
+        &self,
+        view: &View,
+        (round, authors): (Round, ServerSet),
+        witnesses: ServerSet,
+    ) -> ServerSet {
+        let mut edges = ServerMatrix::default();
+        for vertex in witnesses.iter().filter_map(|it| view.dag.get_first_version(round, it)) {
+            let parents = vertex.get_strong_parents() & authors;
+            edges.insert(view.get_committee().get_size(), vertex.author, &parents);
+        }
+        let get_holders = |author| edges.get_column(author) | self.get_holders(round - 1, author);
+        let holders: Vec<_> = authors.iter().map(|author| (author, get_holders(author))).collect();
+        let find_authors_below = |min_count: usize, servers: ServerSet| -> ServerSet {
+            holders.iter().filter(|it| (it.1 & servers).len() < min_count).map(|it| it.0).collect()
+        };
+        // Hiding authors that are not avoided would vouch for each other.
+        let witnesses = witnesses - find_authors_below(witnesses.len().div_ceil(2), witnesses);
+        let min_count = witnesses.len().div_ceil(WITNESS_DIVISOR);
+        let requesters = self.rounds.get(&(round - 1)).map(|it| it.requesters);
+        find_authors_below(min_count, witnesses - requesters.unwrap_or_default())
     }
 
     /// Forgets the rounds at or below `floor`.

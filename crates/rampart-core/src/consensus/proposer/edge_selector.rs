@@ -18,6 +18,8 @@ const RELEASE_ROUND_COUNT: usize = 4;
 /// The edge groups above which a vertex is held. Its twins would be expensive, and a round in which
 /// it is held lets version checks find them.
 const MAX_UNHELD_GROUP_COUNT: usize = 16;
+/// The rounds of `f` vertices that can be rare only because their announcements are in flight.
+const UNANNOUNCED_ROUND_COUNT: usize = 2;
 /// A peer's floor may trail this server's by `gc_depth` divided by this value.
 const FLOOR_LAG_DIVISOR: u64 = 4;
 
@@ -105,27 +107,43 @@ impl EdgeSelector {
         self.get_eligible(view, round)
     }
 
-    /// Returns the number of vertices of `counted_authors`, up to `max_count`, that
-    /// [`Self::select_strong_parents`] would add to the own history for the sake of avoided authors, and
-    /// that few servers have announced. Every peer may have to fetch those from this server.
-    pub fn count_rare_additions(
-        &self,
-        view: &View,
-        round: Round,
-        counted_authors: ServerSet,
-        max_count: usize,
-    ) -> usize {
-        let authors = self.find_completion(view, round) & self.avoided;
-        let mut count = 0;
-        for (round, nodes) in self.history.iter_additions(&view.dag, round, authors) {
-            let is_rare = |it: &_| !self.announcements.is_common(view, (round, *it), self.avoided);
-            let first_versions = nodes.first_versions & counted_authors;
-            count += nodes.twins.len() + first_versions.iter().filter(is_rare).count();
-            if count >= max_count {
-                return max_count;
-            }
+    /// Returns the authors whose held vertex of `round` most peers would have to fetch from this server:
+    /// few of them have its predecessor, or it is among vertices with a long rare history.
+    ///
+    /// A vertex is not among them once `f + 1` servers that are not avoided have announced it, or have an
+    /// accepted vertex in the next round. At least as many are honest, so faulty servers cannot keep an honest
+    /// author in the result. A pending vertex does not count, because it may have other parents.
+    pub fn find_hidden(&self, view: &View, round: Round) -> ServerSet {
+        let (accepted, ahead) = (view.dag.get_authors(round), view.dag.get_authors(round + 1));
+        let is_rare = |author: &ServerIndex| {
+            let servers = self.announcements.get_holders(round, *author) | ahead;
+            (servers - self.avoided).len() < view.get_committee().get_weak_quorum()
+        };
+        let held = accepted - self.get_eligible(view, round);
+        let rare: ServerSet = held.iter().filter(is_rare).collect();
+        let witnesses = (accepted & view.get_other_servers()) - self.avoided;
+        let vertices = rare.iter().filter_map(|it| view.dag.get_first_version(round, it));
+        let parents = vertices.fold(rare, |union, it| union | it.get_strong_parents());
+        let unwitnessed = self.announcements.find_unwitnessed(view, (round, parents), witnesses);
+        // Under load, a few late honest authors have no witnesses either. Their fetch is short.
+        let max_faulty = view.get_committee().get_max_faulty();
+        let hidden =
+            if 2 * unwitnessed.len() >= max_faulty { rare & unwitnessed } else { ServerSet::EMPTY };
+        // Only held vertices are announced. A server that is behind also adds many others.
+        let others = (rare - hidden) & self.avoided;
+        let limit = others.len() + UNANNOUNCED_ROUND_COUNT * max_faulty;
+        match self.count_rare_vertices(view, (round, others), self.avoided, limit) == limit {
+            true => hidden | others,
+            false => hidden,
         }
-        count
+    }
+
+    /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
+    /// own history for the sake of avoided authors, and that few servers have announced.
+    pub fn count_rare_additions(&self, view: &View, round: Round) -> usize {
+        let (committee, completion) = (view.get_committee(), self.find_completion(view, round));
+        let slots = (round, completion & self.avoided);
+        self.count_rare_vertices(view, slots, committee.to_set(), committee.get_max_faulty())
     }
 
     /// Returns the edge groups of this server's vertex of `plan`, down to `lowest_round`.
@@ -196,6 +214,27 @@ impl EdgeSelector {
         self.holds = self.holds.split_off(&(floor + 1));
     }
 
+    /// Returns the number of vertices of `counted_authors`, up to `max_count`, that edges to `authors` in
+    /// `round` would add to the own history, and that few servers have announced.
+    fn count_rare_vertices(
+        &self,
+        view: &View,
+        (round, authors): (Round, ServerSet),
+        counted_authors: ServerSet,
+        max_count: usize,
+    ) -> usize {
+        let mut count = 0;
+        for (round, nodes) in self.history.iter_additions(&view.dag, round, authors) {
+            let is_rare = |it: &_| !self.announcements.is_common(view, (round, *it), self.avoided);
+            let first_versions = nodes.first_versions & counted_authors;
+            count += nodes.twins.len() + first_versions.iter().filter(is_rare).count();
+            if count >= max_count {
+                return max_count;
+            }
+        }
+        count
+    }
+
     /// Returns the cheapest held vertices that give the eligible ones of `round` a quorum. Those that are
     /// held only for a parent come first, because a wide one may be a twin that no check has found yet.
     fn find_completion(&self, view: &View, round: Round) -> ServerSet {
@@ -204,6 +243,7 @@ impl EdgeSelector {
         if missing_count == 0 {
             return ServerSet::EMPTY;
         }
+        let hidden = self.find_hidden(view, round);
         let mut held: Vec<_> = (view.dag.get_authors(round) - eligible).iter().collect();
         held.sort_by_cached_key(|&author| {
             let count = self
@@ -212,7 +252,8 @@ impl EdgeSelector {
             let vertices = view.dag.get_referenced_round(round);
             let is_suspect = self.avoided.contains(author) || is_wide(vertices, author);
             let group_count = vertices.get_versions(author)[0].vertex.edges.len();
-            (excluded.contains(author), is_suspect, count.saturating_add(group_count))
+            let cost = count.saturating_add(group_count);
+            (excluded.contains(author), hidden.contains(author), is_suspect, cost)
         });
         held.into_iter().take(missing_count).collect()
     }

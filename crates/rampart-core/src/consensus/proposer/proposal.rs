@@ -103,12 +103,15 @@ impl Proposer {
         self.suspicion.observe_flood(peer, now);
     }
 
-    /// Notes that `peer` has requested vertices of `authors`.
-    pub fn observe_request(&mut self, peer: ServerIndex, authors: ServerSet) {
-        if !(authors & self.get_avoided()).is_empty() {
-            self.quorum_wait.observe_requester(peer);
-        }
-        self.suspicion.observe_request(authors);
+    /// Notes that `peer` has requested the vertices of `authors` in `round`.
+    pub fn observe_request(
+        &mut self,
+        view: &View,
+        peer: ServerIndex,
+        (round, authors): (Round, ServerSet),
+    ) {
+        self.selector.announcements.add_requester(view, peer, round);
+        self.suspicion.observe_request(peer, authors);
     }
 
     /// Notes that `sender` holds the vertices of `slots`.
@@ -142,6 +145,11 @@ impl Proposer {
         let active_peers = peers.iter().filter(|peer| self.quorum_wait.is_active(*peer, view.now));
         let committee = view.get_committee();
         active_peers.count() >= committee.get_quorum() + committee.get_size() / SLOW_SERVER_DIVISOR
+    }
+
+    /// Returns the servers, this one included, that have themselves sent it a vertex of a recent round.
+    pub fn find_direct_authors(&self, view: &View) -> ServerSet {
+        self.suspicion.find_direct_authors(view, view.get_base_round() - 1)
     }
 
     /// Returns the authors whose vertex of `round` is missing and will probably arrive. An honest

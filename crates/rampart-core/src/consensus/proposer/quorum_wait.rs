@@ -7,7 +7,7 @@ use crate::Timestamp;
 use crate::consensus::common::{LONG_STALL_TIMEOUT_COUNT, View};
 use crate::consensus::synchronizer::PENDING_WINDOW_ROUNDS;
 use crate::link::TokenBucket;
-use rampart_types::{Committee, Round, ServerIndex, ServerSet};
+use rampart_types::{Round, ServerIndex, ServerSet};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,8 +18,6 @@ const MAX_WAITING_SHARE: f64 = 0.125;
 const MAX_RECONNECTION_WAIT: Duration = Duration::from_secs(2);
 /// The time after which a connected peer that shows no activity no longer prolongs a wait.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The rounds of `f` vertices that can be rare only because their announcements are in flight.
-const UNANNOUNCED_ROUND_COUNT: usize = 2;
 /// The paced stall timeouts for which the sole holder of the vertices that complete its quorum waits.
 const SOLE_HOLDER_TIMEOUT_COUNT: u32 = 4;
 
@@ -27,9 +25,8 @@ const SOLE_HOLDER_TIMEOUT_COUNT: u32 = 4;
 pub struct QuorumWait {
     /// Since when only held vertices complete the quorum.
     blocked_since: Option<Timestamp>,
-    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on, and whether
-    /// those of avoided authors exceed [`UNANNOUNCED_ROUND_COUNT`] rounds.
-    rare_additions: Option<(usize, bool)>,
+    /// The result of [`EdgeSelector::count_rare_additions`], from half an interval later on.
+    rare_addition_count: Option<usize>,
     /// When the DAG last accepted a vertex that the quorum can use.
     arrived_at: Timestamp,
     /// The latest round in which a wait for lagging peers has timed out. No wait starts again for
@@ -39,9 +36,6 @@ pub struct QuorumWait {
     activity_times: BTreeMap<ServerIndex, Timestamp>,
     /// The microseconds of [`MAX_WAITING_SHARE`].
     budget: TokenBucket,
-    /// The peers that have requested vertices of avoided authors since the last proposal, and in the
-    /// round before it.
-    requesters: [ServerSet; 2],
     /// While this server waits as a sole holder, when it next announces its held vertices.
     announce_at: Option<Timestamp>,
 }
@@ -51,12 +45,11 @@ impl QuorumWait {
     pub fn new() -> Self {
         Self {
             blocked_since: None,
-            rare_additions: None,
+            rare_addition_count: None,
             arrived_at: Timestamp::ZERO,
             timed_out_round: Round(0),
             activity_times: BTreeMap::new(),
             budget: TokenBucket::new(MAX_WAITING_SHARE * 1e6),
-            requesters: [ServerSet::EMPTY; 2],
             announce_at: None,
         }
     }
@@ -74,11 +67,6 @@ impl QuorumWait {
     /// Returns whether `peer` has done so within [`INACTIVITY_TIMEOUT`] before `now`.
     pub fn is_active(&self, peer: ServerIndex, now: Timestamp) -> bool {
         self.activity_times.get(&peer).is_some_and(|it| now < *it + INACTIVITY_TIMEOUT)
-    }
-
-    /// Notes that `peer` has requested a vertex of an avoided author.
-    pub fn observe_requester(&mut self, peer: ServerIndex) {
-        self.requesters[0].insert(peer);
     }
 
     /// Returns whether the held vertices must be announced now. If their authors are honest, the
@@ -113,7 +101,12 @@ impl QuorumWait {
         let peers: ServerSet = peers.iter().filter(is_proposing).collect();
         let connected_peers = (peers & view.peers.get_reachable()) - lost_disks;
         let timeout = view.timing.get_paced_stall_timeout();
-        // The honest vertices end the first two waits, so those need no budget.
+        let is_recent = |peer: &ServerIndex| {
+            view.authors.get_latest_round(*peer) + 2 >= round
+                || self.activity_times.get(peer).is_some_and(|it| view.now < *it + timeout)
+        };
+        let recent_peers = connected_peers.iter().filter(is_recent).collect();
+        // The honest vertices end the first three waits, so those need no budget.
         let deadline = if next_count >= view.get_committee().get_weak_quorum() {
             return None;
         } else if can_replace_authors(view, round, excluded, peers) {
@@ -136,6 +129,16 @@ impl QuorumWait {
             deadline
         } else if can_replace_authors(view, round, excluded | carriers, connected_peers) {
             blocked_since + timeout
+        } else if can_replace_authors(view, round, selector.find_hidden(view, round), recent_peers)
+        {
+            // After an edge to a hidden vertex the peers are late, because they fetch it from this
+            // server. Another such edge would make them late in the next round too.
+            self.announce_at.get_or_insert(blocked_since + view.timing.get_base_interval() / 2);
+            let deadline = blocked_since + timeout * SOLE_HOLDER_TIMEOUT_COUNT;
+            if view.now >= deadline {
+                self.timed_out_round = round;
+            }
+            deadline
         } else if expected.is_empty() {
             return None;
         } else {
@@ -146,18 +149,17 @@ impl QuorumWait {
 
     /// Ends the wait, if there was one, and charges it.
     pub fn finish_wait(&mut self, view: &View) {
-        self.requesters = [ServerSet::EMPTY, self.requesters[0]];
         if let Some(blocked_since) = self.blocked_since.take() {
             let short_wait_end = blocked_since + view.timing.get_base_interval() / 2;
             let balance = self.get_balance(view, blocked_since);
             let duration = view.now.saturating_sub(short_wait_end).min(balance);
             self.budget.spend(duration.as_micros() as usize, view.now);
-            (self.rare_additions, self.announce_at) = (None, None);
+            (self.rare_addition_count, self.announce_at) = (None, None);
         }
     }
 
     /// The wait is long only if it can keep avoided authors out of the quorum, and while vertices
-    /// still arrive or this server is a sole holder.
+    /// still arrive.
     fn compute_deadline(
         &mut self,
         view: &View,
@@ -172,25 +174,9 @@ impl QuorumWait {
         if view.now < short_wait_end || !(1..=expected.len()).contains(&missing_count) {
             return short_wait_end;
         }
-        let (count, has_hidden_chain) = *self.rare_additions.get_or_insert_with(|| {
-            let max_faulty = committee.get_max_faulty();
-            let count = selector.count_rare_additions(view, round, committee.to_set(), max_faulty);
-            // Only held vertices are announced. A server that is behind also adds many others.
-            let limit = UNANNOUNCED_ROUND_COUNT * max_faulty;
-            let avoided = selector.get_avoided();
-            (count, selector.count_rare_additions(view, round, avoided, limit + 1) > limit)
-        });
-        // The expected peers are then late because they fetch the previous completion from this
-        // server, and another one would make them late in the next round too.
-        let is_supplying =
-            (self.requesters[0] | self.requesters[1]).len() >= compute_peer_majority(committee);
-        if (is_supplying || has_hidden_chain)
-            && count_shared_avoided(view, selector, round) < missing_count
-        {
-            self.announce_at.get_or_insert(view.now);
-            return blocked_since
-                + view.timing.get_paced_stall_timeout() * SOLE_HOLDER_TIMEOUT_COUNT;
-        }
+        let count = *self
+            .rare_addition_count
+            .get_or_insert_with(|| selector.count_rare_additions(view, round));
         let duration =
             compute_fetch_duration(view, count).min(self.get_balance(view, blocked_since));
         (self.arrived_at + interval).min(short_wait_end + duration)
@@ -201,25 +187,6 @@ impl QuorumWait {
         let burst = compute_fetch_duration(view, view.get_committee().get_max_faulty());
         Duration::from_micros(self.budget.get_balance(burst.as_micros() as usize, now) as u64)
     }
-}
-
-/// Returns the number of avoided authors whose accepted vertex of `round` is no burden for this server
-/// alone: `f + 1` servers that are not avoided have announced it, or have an accepted vertex in the next
-/// round. At least as many are honest, so faulty servers cannot keep an honest author out of the result.
-/// A pending vertex does not count, because it may reference an expected vertex instead of the avoided one.
-fn count_shared_avoided(view: &View, selector: &EdgeSelector, round: Round) -> usize {
-    let (committee, avoided) = (view.get_committee(), selector.get_avoided());
-    let ahead = view.dag.get_authors(round + 1);
-    let is_shared = |author: &ServerIndex| {
-        let servers = selector.announcements.get_holders(round, *author) | ahead;
-        (servers - avoided).len() >= committee.get_weak_quorum()
-    };
-    (view.dag.get_authors(round) & avoided).iter().filter(is_shared).count()
-}
-
-/// Returns the size of a majority of one server's `n - 1` peers, which is at least `f + 1`.
-fn compute_peer_majority(committee: Committee) -> usize {
-    committee.get_size().div_ceil(2)
 }
 
 /// Returns the expected time in which all peers fetch `vertex_count` vertices from this server: half a

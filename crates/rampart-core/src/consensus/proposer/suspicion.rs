@@ -5,8 +5,9 @@ use crate::Timestamp;
 use crate::consensus::attestation::is_heavy;
 use crate::consensus::common::View;
 use crate::consensus::dag::NodeSet;
+use crate::consensus::synchronizer::count_slices;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 /// The score for a vertex that had to be fetched, is heavy, or references an excluded author.
 /// A timely vertex from its author removes one point.
@@ -60,6 +61,8 @@ pub struct Suspicion {
     /// The own round below which each `lacking_count` stands in for the reports.
     lacking_until: Round,
     arrivals: BTreeMap<Round, Arrivals>,
+    /// The peers that have requested vertices since this server's last proposal.
+    requesters: ServerSet,
 }
 
 impl Suspicion {
@@ -70,6 +73,7 @@ impl Suspicion {
             report_counts: vec![0; committee.get_size()],
             lacking_until: Round(0),
             arrivals: BTreeMap::new(),
+            requesters: ServerSet::EMPTY,
         }
     }
 
@@ -85,6 +89,12 @@ impl Suspicion {
         (state.report - report).iter().for_each(|it| self.report_counts[it.as_usize()] -= 1);
         (state.latest_round, state.report) = (vertex.round, report);
         true
+    }
+
+    /// Returns the authors that have sent a vertex of `min_round` or above.
+    pub fn find_direct_authors(&self, view: &View, min_round: Round) -> ServerSet {
+        let is_recent = |it: &ServerIndex| self.authors[it.as_usize()].latest_round >= min_round;
+        view.get_committee().iter().filter(is_recent).collect()
     }
 
     /// Notes that the author of `vertex` has sent it, if this server has not proposed two rounds above it.
@@ -115,6 +125,7 @@ impl Suspicion {
     /// Any peer can make its copy overtake the author's, and under load a third of all vertices miss
     /// the next proposal, so neither costs an author anything.
     pub fn observe_proposal(&mut self, round: Round) {
+        self.requesters = ServerSet::EMPTY;
         self.authors.iter_mut().for_each(|state| state.request_count = 0);
         for (_, arrivals) in self.arrivals.extract_if(..round - 1, |_, _| true) {
             for author in arrivals.indirect.iter() {
@@ -129,8 +140,9 @@ impl Suspicion {
         self.authors[peer.as_usize()].flooding_until = now + FLOOD_REPORT_DURATION;
     }
 
-    /// Notes that a peer has requested vertices of `authors`.
-    pub fn observe_request(&mut self, authors: ServerSet) {
+    /// Notes that `peer` has requested vertices of `authors`.
+    pub fn observe_request(&mut self, peer: ServerIndex, authors: ServerSet) {
+        self.requesters.insert(peer);
         for author in authors.iter() {
             if let Some(state) = self.authors.get_mut(author.as_usize()) {
                 state.request_count += 1;
@@ -153,12 +165,15 @@ impl Suspicion {
             let parent = NodeSet { first_versions, ..NodeSet::default() };
             committee.get_size() - vertices.find_children(&parent, 1).first_versions.len()
         };
+        // Each requester first asks for only one slice of the parents.
+        let max_count = committee.get_size() / REQUESTER_DIVISOR;
         let is_sole_source = |author: ServerIndex| {
-            self.authors[author.as_usize()].request_count > committee.get_size() / REQUESTER_DIVISOR
+            self.authors[author.as_usize()].request_count * count_slices(committee) > max_count
                 && count_lacking(author) >= committee.get_majority()
         };
         if self.lacking_until == round + 2
-            || own_node.vertex.get_strong_parents().iter().any(is_sole_source)
+            || self.requesters.len() > max_count
+                && own_node.vertex.get_strong_parents().iter().any(is_sole_source)
         {
             for (author, state) in committee.iter().zip(&mut self.authors) {
                 state.lacking_count = count_lacking(author) as u16;
@@ -182,23 +197,32 @@ impl Suspicion {
     }
 
     /// Returns the excluded authors, and the most reported of those that a majority reports, up to
-    /// `f` in all.
+    /// `f` in all. Followers without a recent vertex come last, because every server reports them.
     pub fn find_avoided(&self, view: &View) -> ServerSet {
         let (committee, excluded) = (view.get_committee(), view.get_excluded());
         let get_count = |author: ServerIndex| {
-            let state = &self.authors[author.as_usize()];
-            match self.report_counts[author.as_usize()] {
-                _ if excluded.contains(author) => u16::MAX,
-                count if view.get_own_round() < self.lacking_until => {
-                    count.max(state.lacking_count)
-                }
-                count => count,
-            }
+            let is_lacking = view.get_own_round() < self.lacking_until;
+            let lacking_count =
+                self.authors[author.as_usize()].lacking_count * u16::from(is_lacking);
+            usize::from(self.report_counts[author.as_usize()].max(lacking_count))
         };
-        let mut counts: Vec<_> = committee.iter().map(get_count).collect();
-        let quorum_count = *counts.select_nth_unstable(committee.get_quorum() - 1).1;
-        let max_count = quorum_count.max(committee.get_majority() as u16 - 1);
-        excluded | view.get_other_servers().iter().filter(|it| get_count(*it) > max_count).collect()
+        let candidates = (view.get_other_servers() - excluded).iter();
+        let mut reported: Vec<_> =
+            candidates.filter(|it| get_count(*it) >= committee.get_majority()).collect();
+        let round = view.get_base_round();
+        let absent_followers = [round - 1, round, round + 1]
+            .into_iter()
+            .fold(view.followers, |absent, it| absent - view.dag.get_authors(it));
+        let get_rank = |it: &ServerIndex| (absent_followers.contains(*it), Reverse(get_count(*it)));
+        reported.sort_by_key(get_rank);
+        let max_count = committee.get_max_faulty().saturating_sub(excluded.len());
+        // The authors in a small tie at the limit are usually honest, and none of them is avoided. Those
+        // that hide their vertices from the same servers form a large one.
+        let count = reported.get(max_count).map_or(max_count, |first_omitted| {
+            reported.partition_point(|it| get_rank(it) < get_rank(first_omitted))
+        });
+        let count = if 2 * count <= max_count { max_count } else { count };
+        excluded | reported.into_iter().take(count).collect()
     }
 }
 

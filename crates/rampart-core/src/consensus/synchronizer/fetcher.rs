@@ -5,6 +5,7 @@ use super::chains::ChainRequests;
 use super::intake::PENDING_WINDOW_ROUNDS;
 use super::parents::build_request;
 use super::pending::{PendingSet, PendingVertex};
+use super::slices::DeferredSlices;
 use crate::Timestamp;
 use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::ServerMatrix;
@@ -55,6 +56,7 @@ struct RoundClaims {
     authors: ServerSet,
     /// A row for each peer, and a column for each author.
     sources: ServerMatrix,
+    deferred: DeferredSlices,
 }
 
 /// The twins that one peer has been asked for and has not sent.
@@ -85,6 +87,8 @@ pub struct Fetcher {
     rounds: RequestTracker<(Round, usize)>,
     /// The earliest time of the next request for overdue vertices.
     overdue_due_at: Timestamp,
+    /// The time of the next request for deferred slices, while any is missing.
+    exchange_due_at: Option<Timestamp>,
     twin_requests: BTreeMap<ServerIndex, TwinRequests>,
     chain_requests: ChainRequests,
     /// For each peer, the network round when its link was last established.
@@ -108,6 +112,7 @@ impl Fetcher {
             claims: BTreeMap::new(),
             rounds: RequestTracker::new(committee, !seed),
             overdue_due_at: Timestamp::ZERO,
+            exchange_due_at: None,
             twin_requests: BTreeMap::new(),
             chain_requests: ChainRequests::default(),
             connection_rounds: BTreeMap::new(),
@@ -118,7 +123,9 @@ impl Fetcher {
 
     /// Returns when [`Self::send_requests`] next has work.
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.dependencies.get_deadline().into_iter().chain(self.rounds.get_deadline()).min()
+        let deadlines =
+            [self.dependencies.get_deadline(), self.rounds.get_deadline(), self.exchange_due_at];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Notes that the link to `peer` has been established in `network_round`.
@@ -168,8 +175,15 @@ impl Fetcher {
             // The broadcasts of the strong parents of a new vertex are probably in flight.
             let is_in_flight = group.depth == 1 && !pending.was_fetched;
             let due_at = if is_in_flight { pending.received_at + interval / 2 } else { view.now };
+            let get_due_time =
+                claims.deferred.schedule_requests(view, vertex.author, missing, due_at);
+            if !claims.deferred.get_authors(view.now).is_empty() {
+                let start = claims.deferred.get_exchange_start().max(view.now);
+                self.exchange_due_at = Some(self.exchange_due_at.map_or(start, |it| it.min(start)));
+            }
             for author in missing.iter() {
-                let due_at = due_at.max(self.chain_requests.get_expected_time(round, author));
+                let due_at =
+                    get_due_time(author).max(self.chain_requests.get_expected_time(round, author));
                 self.dependencies.insert(Dependency::Slot(round, author), due_at);
             }
         }
@@ -269,6 +283,31 @@ impl Fetcher {
         for ((peer, round), authors) in slots {
             request_slots(effects, peer, round, authors);
         }
+        if self.exchange_due_at.is_some_and(|due_at| due_at <= view.now) {
+            self.request_slices(view, effects, pending_set);
+        }
+    }
+
+    /// Asks a nearby peer for the deferred slices. It replies with the vertices that it has so far.
+    fn request_slices(&mut self, view: &View, effects: &mut Effects, pending_set: &PendingSet) {
+        let peers = view.dag.get_authors(view.get_base_round()) - self.suspended;
+        let peer = view.peers.draw_nearby(peers, &mut effects.random);
+        let mut vertex_count = 0;
+        for (round, claims) in &self.claims {
+            let deferred = claims.deferred.get_authors(view.now);
+            if deferred.is_empty() {
+                continue;
+            }
+            let authors = deferred - find_known(view, pending_set, *round);
+            vertex_count += authors.len();
+            if let Some(peer) = peer.filter(|_| !authors.is_empty()) {
+                request_slots(effects, peer, *round, authors);
+            }
+        }
+        let reply_bytes = vertex_count * effects.estimate_vertex_bytes();
+        let delay = (view.timing.get_repair_interval() / 2)
+            .max(view.timing.compute_min_request_interval(reply_bytes));
+        self.exchange_due_at = (vertex_count > 0).then_some(view.now + delay);
     }
 
     /// Asks a source of `child`, preferably `peer`, for the ancestors of its missing parents `twins`.
@@ -403,7 +442,8 @@ impl Fetcher {
             }
         }
         for (round, claims) in self.claims.range(base_round..=base_round + 1) {
-            for author in (claims.authors - view.dag.get_authors(*round)).iter() {
+            let deferred = claims.deferred.get_authors(view.now);
+            for author in (claims.authors - view.dag.get_authors(*round) - deferred).iter() {
                 self.dependencies.insert(Dependency::Slot(*round, author), view.now);
             }
         }

@@ -192,6 +192,7 @@ fn late_authors_cannot_make_every_round_last_the_stall_timeout_while_another_is_
     // Servers 4 and 5 send each vertex just before the timeout, or else after the proposal.
     let started_at = proposer.now;
     for _ in 0..20 {
+        proposer.announce_slot(&[1, 2, 3], vertices[5].round.0, SUSPECT.0);
         vertices = proposer.sign_round(&vertices[..5]);
         let timely = [&vertices[..3], &vertices[5..]].concat();
         let mut proposal = proposer.propose_after(&timely);
@@ -387,18 +388,19 @@ fn count_wait_steps(hidden_count: usize, announcer_count: u16, has_arrivals: boo
 
 #[test]
 fn the_wait_for_a_quorum_grows_with_the_rare_vertices_that_it_keeps_out() {
-    assert_eq!([count_wait_steps(0, 0, true), count_wait_steps(10, 0, true)], [6, 10]);
+    assert_eq!([count_wait_steps(0, 9, true), count_wait_steps(10, 9, true)], [6, 10]);
     assert_eq!(count_wait_steps(10, 10, true), 6, "f + 1 servers hold the parents");
 }
 
 #[test]
 fn the_wait_for_a_quorum_ends_an_interval_after_the_last_arrival() {
-    assert_eq!(count_wait_steps(10, 0, false), 2);
+    assert_eq!(count_wait_steps(10, 9, false), 2);
 }
 
 /// Returns a proposer whose quorum needs the missing vertex of server 4, or the last of `chain_length`
-/// held vertices of [`SUSPECT`], and the vertices of that round by author.
-fn create_sole_holder(chain_length: u64, requesters: &[u16]) -> (TestProposer, Vec<Arc<Vertex>>) {
+/// held vertices of [`SUSPECT`], and the vertices of that round by author. The `witnesses` announce
+/// the vertex before that one.
+fn create_sole_holder(chain_length: u64, witnesses: &[u16]) -> (TestProposer, Vec<Arc<Vertex>>) {
     let mut proposer = TestProposer::new();
     let mut vertices = proposer.sign_round(&[]);
     let mut own_vertex = None;
@@ -409,19 +411,15 @@ fn create_sole_holder(chain_length: u64, requesters: &[u16]) -> (TestProposer, V
         vertices = proposer.sign_round(&vertices[..5]);
         vertices[5] = chain_tip;
     }
-    for requester in requesters {
-        let authors = Box::new(ServerSet::from_iter([SUSPECT]));
-        let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
-        receive_message(&mut proposer.server, proposer.now, *requester, request);
-    }
+    proposer.announce_slot(witnesses, chain_length - 1, SUSPECT.0);
     assert!(proposer.propose_after(&[&vertices[..3], &vertices[5..]].concat()).is_none());
     assert!(proposer.propose_with_delay(ROUND_DURATION / 2, &[]).is_none());
     (proposer, own_vertex.into_iter().chain(vertices).collect())
 }
 
 /// Returns the number of intervals for which the proposer of [`create_sole_holder`] waits.
-fn count_sole_holder_intervals(chain_length: u64, requesters: &[u16], announcers: &[u16]) -> usize {
-    let (mut proposer, _) = create_sole_holder(chain_length, requesters);
+fn count_sole_holder_intervals(chain_length: u64, witnesses: &[u16], announcers: &[u16]) -> usize {
+    let (mut proposer, _) = create_sole_holder(chain_length, witnesses);
     proposer.announce_slot(announcers, chain_length, SUSPECT.0);
     (1..).find(|_| proposer.propose_after(&[]).is_some()).unwrap()
 }
@@ -440,16 +438,75 @@ fn a_peer_in_the_next_round_ends_the_wait_of_a_sole_holder_only_with_an_accepted
 }
 
 #[test]
-fn a_sole_holder_waits_while_a_majority_of_its_peers_fetches_from_it() {
-    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3, 4], &[]), 20);
-    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3], &[]), 1);
-    assert_eq!(count_sole_holder_intervals(2, &[1, 2, 3, 4], &[1, 2]), 1);
+fn a_sole_holder_waits_while_most_peers_lack_the_predecessor_of_a_held_vertex() {
+    assert_eq!(count_sole_holder_intervals(2, &[], &[]), 20);
+    assert_eq!(count_sole_holder_intervals(2, &[1], &[]), 1);
+    assert_eq!(count_sole_holder_intervals(2, &[], &[1, 2]), 1);
+}
+
+#[test]
+fn a_sole_holder_waits_while_most_peers_have_the_predecessor_only_on_request() {
+    for (requesters, expected_count) in [(&[1, 2][..], 1), (&[1, 2, 3], 20)] {
+        let (mut proposer, _) = create_sole_holder(2, &[1, 2, 3]);
+        for requester in requesters {
+            let authors = Box::new(ServerSet::from_iter([SUSPECT]));
+            let request = ConsensusMessage::VerticesRequest { round: Round(1), authors };
+            receive_message(&mut proposer.server, proposer.now, *requester, request);
+        }
+        let interval_count = (1..).find(|_| proposer.propose_after(&[]).is_some());
+        assert_eq!(interval_count, Some(expected_count), "{requesters:?}");
+    }
+}
+
+#[test]
+fn a_sole_holder_waits_for_no_disconnected_peer() {
+    let (mut proposer, _) = create_sole_holder(2, &[]);
+    for peer in [4, 5].map(ServerIndex) {
+        let input = ConsensusInput::Link { peer, event: LinkEvent::Disconnected };
+        proposer.server.handle_input(proposer.now, input);
+    }
+    assert!(proposer.propose_after(&[]).is_some());
+}
+
+#[test]
+fn a_sole_holder_waits_for_an_honest_author_that_is_avoided_instead_of_a_liar() {
+    let mut proposer = TestProposer::new();
+    // Server 4 is slow, and servers 5 and 6 send their vertices only to server 0.
+    let avoided = [4, 6].map(ServerIndex).into_iter().collect();
+    let first_round = proposer.sign_reports(&[], 4, avoided);
+    let own_vertex = proposer.server.view.dag.get_first_version(Round(1), ServerIndex(0)).unwrap();
+    let parents = [std::slice::from_ref(own_vertex), &first_round].concat();
+    proposer.propose_after(&first_round).unwrap();
+    let [public, hidden] = [5, 7].map(|count| proposer.sign_reports(&parents[..count], 4, avoided));
+    let mut vertices = [&public[..3], &hidden[4..]].concat();
+    assert!((0..10).all(|_| proposer.propose_after(&std::mem::take(&mut vertices)).is_none()));
+    let proposal = proposer.propose_after(&public[3..4]).unwrap();
+    assert_eq!(proposal.get_strong_parents(), ServerSet::from_prefix(5));
+}
+
+#[test]
+fn avoids_f_authors_if_more_have_the_same_number_of_reports() {
+    let mut proposer = TestProposer::new();
+    let vertices = proposer.sign_reports(&[], 4, (4..7).map(ServerIndex).collect());
+    let parents = proposer.propose_after(&vertices).unwrap().get_strong_parents();
+    assert_eq!(parents.len(), 5);
+}
+
+#[test]
+fn an_absent_follower_is_not_avoided_instead_of_an_author_with_fewer_reports() {
+    let mut proposer = TestProposer::with_size(10);
+    let lease = ConsensusMessage::FollowerLease { is_active: true };
+    receive_message(&mut proposer.server, proposer.now, 9, lease);
+    let with_follower = proposer.sign_reports(&[], 8, (6..10).map(ServerIndex).collect());
+    let only_follower = proposer.sign_reports(&[], 8, ServerSet::from_iter([ServerIndex(9)]));
+    proposer.propose_after(&[&with_follower[..6], &only_follower[6..8]].concat());
+    assert_eq!(proposer.server.proposer.get_avoided(), (6..9).map(ServerIndex).collect());
 }
 
 #[test]
 fn a_hidden_chain_waits_for_the_announcements_of_a_weak_quorum() {
-    assert_eq!(count_sole_holder_intervals(5, &[], &[1]), 20);
-    assert_eq!(count_sole_holder_intervals(5, &[], &[1, 2]), 1);
+    assert_eq!(count_sole_holder_intervals(5, &[1], &[1]), 20);
+    assert_eq!(count_sole_holder_intervals(5, &[1], &[1, 2]), 1);
 }
 
 #[test]

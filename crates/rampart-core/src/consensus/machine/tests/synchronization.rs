@@ -54,6 +54,26 @@ fn no_source_is_asked_for_more_than_32_vertices_of_a_missing_round() {
 }
 
 #[test]
+fn the_only_source_of_many_parents_is_asked_for_a_slice_and_nearby_peers_for_the_others() {
+    let fixture = Fixture::with_size(100);
+    let mut server = fixture.start_paced_server();
+    let parents = fixture.sign_round(&[]);
+    let child = fixture.sign_vertex(1, &parents, |_| {});
+    receive_broadcasts(&mut server, Timestamp::ZERO, &[&parents[..69], &[child]].concat());
+    let mut polls = (0..200).map(|step| poll_slot_requests(&mut server, STEP * step));
+    let mut poll_requests = || polls.find(|requests| !requests.is_empty()).unwrap();
+    let first_requests = poll_requests();
+    assert!(first_requests.iter().all(|it| it.0 == 1), "{first_requests:?}");
+    assert_eq!(first_requests.len(), 7);
+    let second_requests = poll_requests();
+    assert!(second_requests.iter().all(|it| it.0 != 1), "{second_requests:?}");
+    assert_eq!(second_requests.len(), 30);
+    // No nearby peer replies, so the source is asked for the other slices too.
+    let source_requests = polls.flatten().chain(first_requests).filter(|it| it.0 == 1);
+    assert_eq!(source_requests.map(|it| ServerIndex(it.2)).collect::<ServerSet>().len(), 30);
+}
+
+#[test]
 fn a_false_round_trip_does_not_delay_the_request_to_another_source() {
     let fixture = Fixture::new();
     let parents = fixture.sign_round(&[]);
