@@ -310,7 +310,6 @@ fn a_server_with_slow_fsyncs_participates_before_it_has_stored_the_missed_day_pr
 /// The mechanism on four servers: the round trip stands for the time in which all of 400 servers
 /// fetch the hidden vertices from their only holder.
 #[test]
-#[should_panic(expected = "known issue K23")]
 fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     // The seed selects that server.
     let scenario = Scenario { seed: 0, ..create_nearby_scenario(4, 1, &[Behaviour::RevealToOne]) };
@@ -320,8 +319,7 @@ fn no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server() {
     simulation.run_for(Duration::from_secs(12)).unwrap();
     // Without the liar, a round takes half a round trip.
     let round_count = (get_view(&simulation, 1).consensus.round - first_round.0).0;
-    assert!(round_count > 15, "regression of K23: {round_count} rounds in 20 round trips");
-    assert!(round_count > 30, "known issue K23: {round_count} rounds in 20 round trips");
+    assert!(round_count > 30, "{round_count} rounds in 20 round trips");
 }
 
 /// Returns the longest pause of commits after a restart of one of three honest servers, beside `f` liars

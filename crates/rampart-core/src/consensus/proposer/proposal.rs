@@ -286,6 +286,7 @@ impl Proposer {
             effects.broadcast_after_write(message);
         }
         self.selector.finish_proposal();
+        self.suspicion.send_reported_parents(view, effects, &vertex);
         effects.counters.proposed_vertex_count += 1;
         effects.counters.proposed_vertex_bytes += encode(&vertex).len() as u64;
         self.suspicion.observe_report(view, &vertex);

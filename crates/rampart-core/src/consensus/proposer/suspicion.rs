@@ -3,7 +3,7 @@
 
 use crate::Timestamp;
 use crate::consensus::attestation::is_heavy;
-use crate::consensus::common::View;
+use crate::consensus::common::{Effects, View};
 use crate::consensus::dag::NodeSet;
 use crate::consensus::synchronizer::count_slices;
 use rampart_types::{Committee, Round, ServerIndex, ServerSet, Vertex};
@@ -179,6 +179,31 @@ impl Suspicion {
                 state.lacking_count = count_lacking(author) as u16;
             }
             self.lacking_until = round + 2;
+        }
+    }
+
+    /// Sends each peer those parents of the own `vertex` whose authors it reports, if the peers that lack
+    /// a hidden vertex are too few to get its author avoided. That holds for four servers, where every
+    /// round would otherwise wait for a fetch.
+    pub fn send_reported_parents(&self, view: &View, effects: &mut Effects, vertex: &Vertex) {
+        let committee = view.get_committee();
+        if committee.get_quorum() > committee.get_majority() {
+            return;
+        }
+        let is_hidden = |author: &ServerIndex| {
+            usize::from(self.report_counts[author.as_usize()]) + 1 == committee.get_quorum()
+        };
+        let hidden: ServerSet =
+            (view.get_other_servers() - view.get_excluded()).iter().filter(is_hidden).collect();
+        let recent_peers =
+            self.find_direct_authors(view, vertex.round - 2) & view.get_other_voters();
+        for peer in recent_peers.iter() {
+            let authors = self.authors[peer.as_usize()].report & hidden;
+            let parents = view.dag.get_live_groups(vertex).flat_map(|(round, group)| {
+                let authors = (group.parents & authors).iter();
+                authors.filter_map(move |author| view.dag.get_first_version(round, author))
+            });
+            effects.send_vertices(peer, parents);
         }
     }
 
