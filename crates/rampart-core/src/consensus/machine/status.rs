@@ -23,10 +23,11 @@ impl Consensus {
         }
     }
 
-    /// Emits the status if the round `has_advanced`, the admission has changed or a stall check has run.
+    /// Emits the status if the round `has_advanced`, the admission or its burst has changed, or a stall check has run.
     pub(super) fn report_status(&mut self, has_advanced: bool) {
         let admission = self.get_admission();
-        let has_changed = self.reported_admission.replace(admission) != Some(admission);
+        let has_changed = self.reported_admission.replace(admission) != Some(admission)
+            || self.mempool.take_burst_refund();
         if !has_advanced && !has_changed && self.schedule.last_stall_check_at != self.view.now {
             return;
         }

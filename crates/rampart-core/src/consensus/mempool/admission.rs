@@ -17,6 +17,12 @@ const QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The predicted time to storage up to which it may wait longer. The rest of the 5 s of P4 covers
 /// the error of the prediction.
 pub(super) const MAX_COMMIT_DELAY: Duration = Duration::from_millis(4500);
+/// A pause closes admission once all authors together need this long for the load that it has held up.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
+/// The period over which the load of the federation is measured.
+const LOAD_PERIOD: Duration = Duration::from_secs(4);
+/// The rounds for which the allowance outlasts a pause. Relays are full at first, so a queue still grows.
+const RECOVERY_ROUNDS: u32 = 10;
 /// The time within which the requests of one burst arrive.
 const BURST_DURATION: Duration = Duration::from_millis(500);
 /// The share of the relays' spare rate that a burst may expect. Forwarding starts with small windows.
@@ -42,8 +48,12 @@ pub(super) struct AdmissionLimit {
     drained: RecentBytes,
     /// The batches of all authors in the same period.
     verified: RecentBytes,
+    /// The same in [`LOAD_PERIOD`].
+    load: RecentBytes,
     /// What a pause or a burst has added to the limit.
     allowance_bytes: f64,
+    /// The last time of a pause without congestion or a recent refusal.
+    paused_at: Option<Timestamp>,
     /// Set by a pause that no queue can bridge, until most of its backlog has drained.
     is_draining: bool,
     /// Whether such a pause or its backlog halves the limit.
@@ -68,6 +78,7 @@ impl AdmissionLimit {
     /// Counts a batch of any author.
     pub fn add_verified(&mut self, byte_count: usize, controller: &BatchController) {
         self.verified.add_bytes(byte_count, controller.get_time());
+        self.load.add_bytes(byte_count, controller.get_time());
     }
 
     /// Forgets the drain rate.
@@ -95,6 +106,12 @@ impl AdmissionLimit {
         self.is_overloaded
     }
 
+    /// Returns whether a pause is under [`RECOVERY_ROUNDS`] ago, so that a queue shows no overload.
+    pub fn is_recovering(&self, view: &View, controller: &BatchController) -> bool {
+        let duration = view.timing.get_active_round_duration() * RECOVERY_ROUNDS;
+        self.paused_at.is_some_and(|it| view.now < it + duration) && !controller.is_congested()
+    }
+
     /// Adds the state at a proposal to `counters`.
     pub fn count_round(&self, controller: &BatchController, counters: &mut ConsensusCounters) {
         counters.overloaded_round_count += u64::from(self.is_overloaded);
@@ -114,14 +131,17 @@ impl AdmissionLimit {
         let cutoff = controller.get_time().saturating_sub(queue_delay);
         self.drained.expire_samples(cutoff);
         self.verified.expire_samples(cutoff);
+        self.load.expire_samples(controller.get_time().saturating_sub(LOAD_PERIOD));
         let base_bytes = self.compute_base_bytes(view, controller);
         self.update_allowance(view, controller, waiting, base_bytes);
 
         let pause = controller.get_pause_duration();
         self.is_draining = pause > MAX_COMMIT_DELAY.max(2 * queue_delay)
             || self.is_draining && waiting.delayed as f64 > base_bytes / 2.0;
-        let is_late = view.timing.is_stalled(view.now)
-            && pause + queue_delay + controller.get_commit_delay() > MAX_COMMIT_DELAY;
+        let author_count = view.peers.get_reachable().len() + 1;
+        let capacity = controller.get_bytes_per_second() * author_count as f64;
+        let backlog_duration = pause.mul_f64((self.get_load_rate() / capacity).min(1.0));
+        let is_late = view.timing.is_stalled(view.now) && backlog_duration > MAX_BACKLOG_DURATION;
         self.is_stalled = self.is_draining || is_late;
         let limit = match self.is_stalled {
             true => base_bytes / 2.0,
@@ -147,6 +167,11 @@ impl AdmissionLimit {
             && view.now < self.burst_until
             && waiting.delayed < burst_bytes.min(drainable_bytes as usize);
         self.is_overloaded = self.fill_ratio > 1.0 && !is_burst;
+    }
+
+    /// Returns the bytes a second of all authors' batches.
+    fn get_load_rate(&self) -> f64 {
+        self.load.get_byte_count() as f64 / LOAD_PERIOD.as_secs_f64()
     }
 
     /// Returns the size of the events that this server and its relays get committed within
@@ -190,7 +215,8 @@ impl AdmissionLimit {
     }
 
     /// The allowance grows at the drain rate in a pause, and at half of it while a queue waits
-    /// without a refusal. It ends with the queue, and decays so that no overload keeps it.
+    /// without a refusal. A pause outside an overload adds more. After
+    /// [`RECOVERY_ROUNDS`] it ends with the queue, and decays so that no overload keeps it.
     fn update_allowance(
         &mut self,
         view: &View,
@@ -204,6 +230,14 @@ impl AdmissionLimit {
         let get_bytes = |duration: Duration| drained_bytes * duration.div_duration_f64(queue_delay);
         if !pause.is_zero() {
             self.allowance_bytes += get_bytes(elapsed.min(pause));
+            if view.now >= self.overloaded_until && !controller.is_congested() {
+                // The clients of crashed servers move to others, whose drain rates predate that.
+                let moved_bytes = (self.get_load_rate() * QUEUE_DELAY.as_secs_f64())
+                    .min(self.compute_burst_bytes(view, controller) as f64);
+                self.allowance_bytes =
+                    moved_bytes.max(self.allowance_bytes + get_bytes(elapsed.min(pause)));
+                self.paused_at = Some(view.now);
+            }
             return;
         }
         // The wait counts twice, because the drain rate can halve.
@@ -213,6 +247,9 @@ impl AdmissionLimit {
             && self.allowance_bytes < get_bytes(MAX_COMMIT_DELAY.saturating_sub(predicted_delay))
         {
             self.allowance_bytes += get_bytes(elapsed / 2);
+        }
+        if self.is_recovering(view, controller) {
+            return;
         }
         let decay = elapsed.div_duration_f64(2 * MAX_COMMIT_DELAY).min(1.0);
         self.allowance_bytes = (self.allowance_bytes * (1.0 - decay)).min(waiting.total as f64);

@@ -171,7 +171,8 @@ impl BatchController {
     pub fn estimate_relay_rate(&self, view: &View, used_bytes_per_second: f64) -> f64 {
         let (own_rate, peer_count) =
             (self.get_bytes_per_second(), view.peers.get_reachable().len());
-        let honest_count = peer_count.saturating_sub(view.get_committee().get_max_faulty());
+        // Unreachable servers are among the `f` faulty ones.
+        let honest_count = peer_count.min(view.get_committee().get_quorum() - 1);
         let uplink_rate =
             self.upload_bytes_per_second * PAYLOAD_SHARE_OF_UPLINK - own_rate * peer_count as f64;
         (own_rate * honest_count as f64 - used_bytes_per_second).min(uplink_rate).max(0.0)

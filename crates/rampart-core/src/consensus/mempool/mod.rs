@@ -73,6 +73,8 @@ pub struct Mempool {
     admission: AdmissionLimit,
     /// The size of all events from clients since the start.
     submitted_bytes: u64,
+    /// The size of those that a batch already held, for [`Self::take_burst_refund`].
+    refunded_bytes: usize,
     /// Other servers' verified forwards. Their origins remain responsible for them.
     relayed: VecDeque<Bytes>,
     /// The size of `relayed` and of the accepted forwards that await verification.
@@ -92,6 +94,7 @@ impl Mempool {
             duplicates: DuplicateFilter::new(hash_seed),
             admission: AdmissionLimit::default(),
             submitted_bytes: 0,
+            refunded_bytes: 0,
             relayed: VecDeque::new(),
             relayed_bytes: 0,
             priority_bucket: TokenBucket::new(0.0),
@@ -105,7 +108,11 @@ impl Mempool {
     pub fn submit_events(&mut self, view: &View, events: Vec<VerifiedEvent>) {
         self.submitted_bytes += events.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>();
         let events = events.iter().map(|event| QueuedEvent::new(Event::clone(event), view.now));
-        let new_events = events.filter(|queued| !self.duplicates.try_divert(queued));
+        let new_events = events.filter(|queued| {
+            let is_diverted = self.duplicates.try_divert(queued);
+            self.refunded_bytes += if is_diverted { queued.get_size() } else { 0 };
+            !is_diverted
+        });
         self.queues[Attempt::First as usize].insert_all(new_events);
     }
 
@@ -166,9 +173,24 @@ impl Mempool {
         self.submitted_bytes + self.admission.get_free_burst_bytes() as u64
     }
 
+    /// Returns whether retried events have taken a quarter of a burst since it last returned true. They
+    /// take no room, so the API must learn the new [`Self::get_max_submitted_bytes`] within the round.
+    pub fn take_burst_refund(&mut self) -> bool {
+        let is_due = self.refunded_bytes > self.admission.get_free_burst_bytes() / 4;
+        if is_due {
+            self.refunded_bytes = 0;
+        }
+        is_due
+    }
+
     /// Returns whether submissions must be refused.
     pub fn is_overloaded(&self) -> bool {
         self.admission.is_overloaded()
+    }
+
+    /// Returns whether the queues of all servers probably hold the backlog of a pause.
+    pub fn is_recovering(&self, view: &View) -> bool {
+        self.admission.is_recovering(view, &self.controller)
     }
 
     /// Returns whether the own events exceed half of the admission limit.

@@ -118,7 +118,7 @@ impl Forwarder {
         self.returned.expire_samples(cutoff);
         if mempool.get_own_bytes() == 0
             || view.timing.is_stalled(view.now) && self.mode == OriginMode::Voter
-            || self.are_relays_full()
+            || self.are_relays_full() && !mempool.is_recovering(view)
         {
             return;
         }

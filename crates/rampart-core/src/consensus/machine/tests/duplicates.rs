@@ -75,3 +75,16 @@ fn the_index_forgets_a_batch_that_is_never_ordered() {
     });
     assert_eq!(last_round, Some(25));
 }
+
+#[test]
+fn retried_events_return_their_share_of_a_burst_within_the_round() {
+    let fixture = Fixture::with_size(100);
+    let (mut server, event) = (fixture.start_server(Vec::new()), fixture.sign_event());
+    index_batch(&mut server, &event, 1, Some(1));
+    server.poll_outputs(Duration::from_millis(1));
+    let max_bytes = server.mempool.get_max_submitted_bytes();
+    let events = vec![event.clone(); max_bytes as usize / 2 / event.as_bytes().len()];
+    server.handle_input(Duration::from_millis(2), ConsensusInput::Submit(events));
+    let is_raised = |output: ConsensusOutput| matches!(output, ConsensusOutput::Status(it) if it.max_submitted_bytes > max_bytes * 5 / 4);
+    assert!(server.poll_outputs(Duration::from_millis(2)).into_iter().any(is_raised));
+}

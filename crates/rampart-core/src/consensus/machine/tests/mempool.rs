@@ -148,3 +148,23 @@ fn an_idle_server_admits_a_burst_of_two_seconds_but_no_lasting_queue_of_that_siz
         assert_eq!(mempool.is_overloaded(), expected, "after {elapsed_ms} ms");
     }
 }
+
+#[test]
+fn the_crash_of_f_peers_leaves_a_burst_its_share_of_the_honest_relays() {
+    let fixture = Fixture::with_size(100);
+    let [before, after] = [0, 33].map(|crashed_count| {
+        let mut server = fixture.start_server(Vec::new());
+        for peer in (1..=crashed_count).map(ServerIndex) {
+            let input = ConsensusInput::Link { peer, event: LinkEvent::Disconnected };
+            server.handle_input(QUEUED_AT, input);
+        }
+        server.view.now = QUEUED_AT;
+        server.view.timing.observe_round(Round(1), QUEUED_AT);
+        server.forward_excess();
+        // The load is 60% of what the 66 honest peers carry.
+        server.mempool.observe_batch(40 * server.mempool.get_bytes_per_second() as usize, 0);
+        server.forward_excess();
+        server.mempool.get_max_submitted_bytes()
+    });
+    assert!(after >= before && after > 1 << 20, "{before} and {after} bytes");
+}
