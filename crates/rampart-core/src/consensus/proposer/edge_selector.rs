@@ -138,6 +138,18 @@ impl EdgeSelector {
         }
     }
 
+    /// Returns whether the vertices of `round` that are held only for a parent complete its quorum, and
+    /// are so many that the `expected` ones cannot replace them. An edge from over `f` servers to a slow
+    /// author's vertex causes that, if the author is avoided just afterwards.
+    pub fn needs_held_parent(&self, view: &View, round: Round, expected: ServerSet) -> bool {
+        let (eligible, quorum) =
+            (self.get_eligible(view, round), view.get_committee().get_quorum());
+        let vertices = view.dag.get_referenced_round(round);
+        let held = view.dag.get_authors(round) - eligible - self.avoided;
+        let child_count = held.iter().filter(|it| !is_costly(view, vertices, *it)).count();
+        eligible.len() + expected.len() < quorum && eligible.len() + child_count >= quorum
+    }
+
     /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
     /// own history for the sake of avoided authors, and that few servers have announced.
     pub fn count_rare_additions(&self, view: &View, round: Round) -> usize {
@@ -267,10 +279,9 @@ impl EdgeSelector {
         nodes: NodeSet,
     ) -> NodeSet {
         let mut held = NodeSet { first_versions: nodes.first_versions & self.avoided, ..nodes };
-        let is_costly = |it: &ServerIndex| {
-            is_wide(vertices, *it) || needs_recent_floor(view, &vertices.get_versions(*it)[0])
-        };
-        held.first_versions |= nodes.first_versions.iter().filter(is_costly).collect();
+        let costly_authors =
+            nodes.first_versions.iter().filter(|it| is_costly(view, vertices, *it));
+        held.first_versions |= costly_authors.collect();
         // Usually nothing is held, and then no edge is read.
         if self.holds.values().any(|holds| !holds.held.is_empty()) {
             let authors = (nodes.first_versions - self.avoided).iter();
@@ -326,6 +337,11 @@ impl EdgeSelector {
         }
         Some(additions)
     }
+}
+
+/// Returns whether the first version of `author` is held for its own edges.
+fn is_costly(view: &View, vertices: &DagRound, author: ServerIndex) -> bool {
+    is_wide(vertices, author) || needs_recent_floor(view, &vertices.get_versions(author)[0])
 }
 
 /// Returns whether the first version of `author` has more than [`MAX_UNHELD_GROUP_COUNT`] edge groups.

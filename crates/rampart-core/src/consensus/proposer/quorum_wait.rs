@@ -139,7 +139,7 @@ impl QuorumWait {
                 self.timed_out_round = round;
             }
             deadline
-        } else if expected.is_empty() {
+        } else if expected.is_empty() || selector.needs_held_parent(view, round, expected) {
             return None;
         } else {
             self.compute_deadline(view, selector, (round, expected), blocked_since)

@@ -319,6 +319,19 @@ fn holds_the_child_of_a_held_vertex_unless_the_quorum_needs_it() {
 }
 
 #[test]
+fn waits_for_an_expected_vertex_only_if_it_can_replace_the_children_of_a_held_one() {
+    for (child_count, is_proposed) in [(1, false), (2, true)] {
+        let mut proposer = TestProposer::new();
+        let first_round = proposer.sign_round(&[]);
+        proposer.propose_after(&first_round).unwrap();
+        let mut vertices = proposer.sign_round(&first_round[..5]);
+        vertices[..child_count].clone_from_slice(&proposer.sign_round(&first_round)[..child_count]);
+        // The vertex of server 5 is expected.
+        assert_eq!(proposer.propose_after(&vertices[..4]).is_some(), is_proposed);
+    }
+}
+
+#[test]
 fn releases_a_vertex_that_adds_an_equivocators_only_if_a_quorum_holds_it() {
     for (senders, is_released) in [(&[1, 2][..], false), (&[1, 2, 3], true)] {
         let mut proposer = TestProposer::new();
