@@ -11,6 +11,9 @@ use std::time::{Duration, Instant};
 const CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// Unused CPU time accumulates for this long: the default period of a cgroup's quota.
 const BURST_SECONDS: f64 = 0.1;
+/// The longest stop. On a busy machine a check or a signal can be a second late, and the process
+/// would otherwise repay that second in one stop that outlasts its links.
+const MAX_STOP_SECONDS: f64 = 0.5;
 
 /// Dropping the value lifts the limit.
 pub(super) struct CpuLimiter {
@@ -29,9 +32,12 @@ impl CpuLimiter {
             // An error means that the process has exited.
             while let Ok(total_time) = read_cpu_time(pid) {
                 let elapsed = std::mem::replace(&mut checked_at, Instant::now()).elapsed();
-                balance_seconds += cores * elapsed.as_secs_f64();
-                balance_seconds -= total_time.saturating_sub(used_time).as_secs_f64();
-                balance_seconds = balance_seconds.min(cores * BURST_SECONDS);
+                balance_seconds = compute_balance(
+                    balance_seconds,
+                    cores,
+                    elapsed,
+                    total_time.saturating_sub(used_time),
+                );
                 used_time = total_time;
                 let signal = if balance_seconds < 0.0 { Signal::STOP } else { Signal::CONT };
                 if std::mem::replace(&mut last_signal, signal) != signal {
@@ -45,6 +51,12 @@ impl CpuLimiter {
         });
         Ok(Self { stop_sender, thread: Some(thread) })
     }
+}
+
+/// Returns the balance in seconds of CPU time after `elapsed`, in which the process has used `cpu_time`.
+fn compute_balance(balance_seconds: f64, cores: f64, elapsed: Duration, cpu_time: Duration) -> f64 {
+    (balance_seconds + cores * elapsed.as_secs_f64() - cpu_time.as_secs_f64())
+        .clamp(-cores * MAX_STOP_SECONDS, cores * BURST_SECONDS)
 }
 
 impl Drop for CpuLimiter {
@@ -69,6 +81,13 @@ fn read_cpu_time(_: Pid) -> Result<Duration> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_check_stops_a_process_for_at_most_half_a_second() {
+        let balance = compute_balance(0.0, 0.1, Duration::from_secs(1), Duration::from_secs(2));
+        assert!(balance < 0.0);
+        assert!(compute_balance(balance, 0.1, Duration::from_millis(501), Duration::ZERO) > 0.0);
+    }
 
     #[test]
     fn a_busy_process_gets_its_limit_until_that_is_lifted() {
