@@ -35,6 +35,8 @@ pub struct Progress {
     /// skips rounds, but only a backlog makes this time long.
     pub own_vertex_age: Duration,
     pub round_duration: Duration,
+    /// The configured interval under high load. Rounds that this server has slowed raise no tolerated lag.
+    pub round_interval: Duration,
     /// Whether the download replaces live batches (R4).
     pub is_following: bool,
     /// Whether a recent batch lacks a quorum of acknowledgements without this server's.
@@ -55,7 +57,7 @@ impl Progress {
 
     fn is_behind(&self) -> bool {
         let [min_duration, max_duration] = TOLERATED_LAG_DURATIONS;
-        let tolerated_duration = (self.round_duration * TOLERATED_ROUND_COUNT).min(max_duration);
+        let tolerated_duration = (self.round_interval * TOLERATED_ROUND_COUNT).min(max_duration);
         let exceeds_duration = |lag: u64, duration: Duration| {
             lag >= MIN_LAG && lag as f64 >= duration.div_duration_f64(self.round_duration)
         };

@@ -19,6 +19,7 @@ impl Server {
             now: Duration::ZERO,
             progress: Progress {
                 round_duration: Duration::from_millis(200),
+                round_interval: Duration::from_millis(200),
                 ..Progress::default()
             },
         }
@@ -149,6 +150,13 @@ fn a_busy_server_that_keeps_a_lag_of_1_4_seconds_stays_a_voter() {
     assert_eq!(find_entry_step(&mut server, 60, 1, 200), None);
     server.progress.own_vertex_age = Duration::from_secs(3);
     assert_eq!(find_entry_step(&mut server, 60, 1, 200), Some(10));
+}
+
+#[test]
+fn rounds_that_are_slower_than_configured_raise_no_tolerated_lag() {
+    let mut server = Server::new();
+    server.progress.round_interval = Duration::from_millis(5);
+    assert_eq!(find_entry_step(&mut server, 10, 2, 120), Some(10));
 }
 
 #[test]

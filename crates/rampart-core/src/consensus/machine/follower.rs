@@ -46,6 +46,7 @@ impl Consensus {
             own_vertex_lag: self.own_vertex_lag,
             own_vertex_age: self.own_vertex_age,
             round_duration: self.view.timing.get_round_duration(),
+            round_interval: self.view.timing.get_config().round_interval,
             is_following: self.catch_up.is_following(),
             is_needed: self.follower_mode.is_busy() && is_acknowledgement_needed(&self.view),
             is_signer: self.follower_mode.is_busy()
