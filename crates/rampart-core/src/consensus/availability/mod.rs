@@ -9,6 +9,7 @@ mod batch_fetcher;
 mod batch_pauses;
 mod batch_pins;
 mod batch_store;
+mod reliance;
 mod verification_pool;
 mod verifiers;
 

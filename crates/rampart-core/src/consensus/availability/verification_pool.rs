@@ -4,6 +4,7 @@
 //! acknowledgements. That costs three rounds if many servers withhold theirs. A verifier therefore
 //! also checks unassigned batches, within a budget of time (B2).
 
+use super::reliance::Reliance;
 use super::verifiers::select_verifiers;
 use crate::consensus::common::{
     ConsensusConfig, ConsensusOutput, Effects, PayloadPurpose, VerificationJob, View,
@@ -51,6 +52,7 @@ pub struct VerificationPool {
     max_job_count: usize,
     /// The microseconds of job time, waits for a core included, within which no batch is deferred.
     time_budget: TokenBucket,
+    reliance: Reliance,
     /// The job time between the last two proposals, and since the last one.
     job_durations: [Duration; 2],
     /// The decoded batches that wait for `f + 1` acknowledgements, each with the time at which it
@@ -77,6 +79,7 @@ impl VerificationPool {
             time_budget: TokenBucket::new(
                 f64::from(config.verification_load_percent) / 100.0 * 1e6,
             ),
+            reliance: Reliance::default(),
             job_durations: Default::default(),
             deferred_batches: Vec::new(),
             proposed_at: Timestamp::ZERO,
@@ -203,6 +206,13 @@ impl VerificationPool {
         {
             let checks_unassigned =
                 self.time_budget.get_balance(self.get_round_budget(view), view.now) > 0;
+            let is_relying = self.reliance.is_active(view);
+            let is_checked = |header| match is_relying {
+                true => {
+                    count_live_verifiers(view, header) <= view.get_committee().get_weak_quorum()
+                }
+                false => checks_unassigned || is_assigned(view, header),
+            };
             let mut job = VerificationJob { payloads: Vec::new(), deferred_payloads: Vec::new() };
             let mut job_bytes = 0;
             self.backlog.job_count += usize::from(self.backlog.payload_count > 0);
@@ -215,8 +225,7 @@ impl VerificationPool {
                 }
                 match purpose {
                     PayloadPurpose::Batch(header)
-                        if may_skip_signatures(header)
-                            || !(checks_unassigned || is_overdue || is_assigned(view, header)) =>
+                        if may_skip_signatures(header) || !(is_overdue || is_checked(header)) =>
                     {
                         job.deferred_payloads.push((header, bytes));
                     }
@@ -240,16 +249,18 @@ impl VerificationPool {
         view: &View,
         may_skip_signatures: impl Fn(BatchHeader) -> bool,
     ) -> Vec<Arc<Batch>> {
-        let mut storable_batches = Vec::new();
+        let (mut storable_batches, mut overdue_count) = (Vec::new(), 0);
         for (due_at, batch) in std::mem::take(&mut self.deferred_batches) {
             if may_skip_signatures(batch.header) {
                 storable_batches.push(batch);
             } else if due_at <= view.now {
                 self.push_overdue(view, &batch);
+                overdue_count += 1;
             } else {
                 self.deferred_batches.push((due_at, batch));
             }
         }
+        self.reliance.observe_batches(view, storable_batches.len(), overdue_count);
         storable_batches
     }
 
@@ -265,10 +276,13 @@ fn is_assigned(view: &View, header: BatchHeader) -> bool {
     let offset = u32::from_le_bytes(header.digest.0.as_chunks().0[0]);
     let rank =
         offset.wrapping_add(u32::from(view.context.own_index.0).wrapping_mul(INDEX_MULTIPLIER));
-    let (committee, mut live_servers) =
-        (view.get_committee(), view.dag.get_authors(view.dag.get_quorum_round() - 2));
+    f64::from(rank) / f64::from(u32::MAX) * count_live_verifiers(view, header) as f64
+        <= VERIFIER_FACTOR * view.get_committee().get_weak_quorum() as f64
+}
+
+/// Returns the number of verifiers of `header` that have a recent vertex, or are this server.
+fn count_live_verifiers(view: &View, header: BatchHeader) -> usize {
+    let mut live_servers = view.dag.get_authors(view.dag.get_quorum_round() - 2);
     live_servers.insert(view.context.own_index);
-    let live_count = (live_servers & select_verifiers(committee, header)).len();
-    f64::from(rank) / f64::from(u32::MAX) * live_count as f64
-        <= VERIFIER_FACTOR * committee.get_weak_quorum() as f64
+    (live_servers & select_verifiers(view.get_committee(), header)).len()
 }

@@ -37,6 +37,11 @@ impl CpuShortage {
     pub fn is_active(&self, now: Timestamp) -> bool {
         now < self.active_until
     }
+
+    /// Returns whether that has been so in at least three recent windows.
+    pub fn is_lasting(&self, now: Timestamp) -> bool {
+        self.is_active(now + 2 * HOLD_PER_WINDOW)
+    }
 }
 
 #[cfg(test)]

@@ -459,6 +459,32 @@ fn a_server_above_its_time_budget_defers_unassigned_batches_until_they_are_overd
 }
 
 #[test]
+fn a_server_that_is_short_of_cpu_time_relies_on_other_verifiers_until_a_batch_is_overdue() {
+    let mut harness = Harness::new(remove_rate_limit);
+    for _ in 0..4 {
+        harness.add_round(None, 0);
+        harness.advance_time(1000);
+        harness.server.handle_input(harness.now, ConsensusInput::CpuWait(Duration::from_secs(1)));
+    }
+    let verify_batch = |harness: &mut Harness, seed| {
+        harness.propose_batch(seed, 0);
+        harness.advance_time(10);
+        harness.run_jobs()
+    };
+    assert_eq!(verify_batch(&mut harness, 0), 0);
+    harness.add_round(None, 3);
+    harness.advance_time(200);
+    assert_eq!((harness.run_jobs(), harness.count_available()), (0, 1));
+
+    assert_eq!(verify_batch(&mut harness, 1), 0);
+    harness.advance_time(1000);
+    harness.advance_time(10);
+    assert_eq!((harness.run_jobs(), harness.count_available()), (1, 2));
+    assert!(harness.server.view.cpu_shortage.is_lasting(harness.now));
+    assert_eq!(verify_batch(&mut harness, 2), 1);
+}
+
+#[test]
 fn signatures_are_skipped_only_on_f_plus_one_acknowledgements() {
     for (acknowledger_count, verified_count) in [(2, 1), (3, 0)] {
         let mut harness = Harness::new(|_| {});
