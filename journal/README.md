@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Flooding](flooding.md)
 - [Follower mode and freshness by reports](followers.md)
 - [The last server on a slow host](slow-hosts.md)
+- [A slow server does the quorum's work first](quorum-work-first.md)
 - [Independent check of the promises](promise-check.md), and [of those of release 0.4.0](promise-check-0.4.0.md)
 - [Late authors](late-authors.md)
 - [Limit authors whose batches others have to upload](partial-batches.md)

@@ -1,4 +1,7 @@
-# release-01: one slow host delays the last server, and a crash of `f` others (open)
+# release-01: one slow host delays the last server, and a crash of `f` others (partly fixed)
 
-Measured once at `40ecc347`; see [the seventh result](../floods-at-400-servers.md#seventh-result). It is not traced, and one machine has not reproduced it.
-The worst sampled host lost about half of its CPU time. [Followers](../slow-hosts.md) need about 2 s to detect that, and a quorum of exactly `n - f` needs every server.
+- **Found by:** [the seventh result](../floods-at-400-servers.md#seventh-result) at 400 servers. The worst sampled host lost about half of its CPU time.
+- **Cause:** the day's chain and signature checks took that host's share. Its servers requested vertices that were only late, became followers too early, and started their downloads slowly. Beside `f` crashed servers they added their own waits to every round.
+- **Fix:** rules Y0, Y1, Y4 and V4. [The design](../quorum-work-first.md) has the measurements.
+- **Tests:** `days::a_server_that_is_short_of_cpu_time_*` and `followers::a_new_follower_requests_*` in the ledger's tests, `followers_vote_without_a_recall_*` in the simulator, and `*_that_needs_every_voter`, `*_is_short_of_cpu_time_*` and `a_busy_server_that_keeps_a_lag_*` in consensus.
+- **Open:** the rounds pause while a recalled follower fetches the DAG.
