@@ -1,6 +1,5 @@
 //! Writes that bypass the page cache, on Linux. See `journal/event-cost.md`.
 
-use crate::disk::MIN_UNCACHED_BYTES;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{Mode, OFlags};
 use std::{
@@ -12,6 +11,8 @@ use std::{
 
 const PAGE_BYTES: u64 = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A shorter write does not justify a resident huge page.
+const MIN_WRITE_BYTES: u64 = 128 << 10;
 /// The size limit of one system call. The buffer is resident only as far as it is used.
 const BUFFER_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 
@@ -36,7 +37,7 @@ impl DirectWriter {
     /// Returns whether a write of `parts` at `offset` is aligned, and long enough.
     pub fn is_suitable(offset: u64, parts: &[&[u8]]) -> bool {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-        length >= MIN_UNCACHED_BYTES && (offset | length).is_multiple_of(PAGE_BYTES)
+        length >= MIN_WRITE_BYTES && (offset | length).is_multiple_of(PAGE_BYTES)
     }
 
     /// Writes the concatenation of `parts`. Fails with [`io::ErrorKind::InvalidInput`] if the device

@@ -2,9 +2,6 @@
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
-/// A shorter [`DiskFile::write_uncached`] does not justify a resident huge page, and uses the page cache.
-pub(crate) const MIN_UNCACHED_BYTES: u64 = 128 << 10;
-
 /// Selects files by name.
 pub type NameFilter<'a> = &'a dyn Fn(&str) -> bool;
 

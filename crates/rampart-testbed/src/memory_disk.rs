@@ -28,7 +28,6 @@ struct DiskState {
     read_count: u64,
     prefetch_count: u64,
     read_bytes: u64,
-    last_evicted_range: Range<u64>,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
@@ -126,11 +125,6 @@ impl MemoryDisk {
     /// Returns the number of announced reads.
     pub fn get_prefetch_count(&self) -> u64 {
         self.0.lock().prefetch_count
-    }
-
-    /// Returns the offsets of the last eviction from the page cache, in any file.
-    pub fn get_last_evicted_range(&self) -> Range<u64> {
-        self.0.lock().last_evicted_range.clone()
     }
 
     /// Returns the total length of all successful reads.
@@ -467,8 +461,7 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
-        self.disk.0.lock().last_evicted_range = range;
+    fn evict_cache(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())
     }
 }

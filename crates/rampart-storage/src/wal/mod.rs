@@ -8,7 +8,7 @@ mod group;
 mod parity;
 mod recovery;
 
-use crate::{Disk, DiskFile, disk::MIN_UNCACHED_BYTES};
+use crate::{Disk, DiskFile};
 use group::{GroupHeader, encode_group, encode_marker};
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::{WalContents, WalRecord, WalWrite};
@@ -38,7 +38,6 @@ pub struct Wal {
     recycled_files: Vec<u32>,
     empty_files: Vec<u32>,
     buffer: Vec<u8>,
-    last_group_bytes: u64,
     /// The leading records of the next group.
     appended_records: Vec<WalRecord>,
     failure: Option<StoreError>,
@@ -225,14 +224,7 @@ impl Wal {
         // write. It needs no `fdatasync`, and the next group overwrites it.
         encode_marker(self.salt, self.next_sequence, &mut self.buffer);
         file.write_at(range.end, &self.buffer)?;
-        // A write that bypasses the page cache first waits for the writeback of the marker, so that
-        // starts now. Under load, short groups for checkpoint shares alternate with long ones.
-        let group_bytes = range.end - range.start;
-        let expects_long_group = std::mem::replace(&mut self.last_group_bytes, group_bytes)
-            .max(group_bytes)
-            >= MIN_UNCACHED_BYTES;
-        let marker_bytes = if expects_long_group { self.buffer.len() as u64 } else { 0 };
-        file.evict_cache(range.start..range.end + marker_bytes)
+        file.evict_cache(range)
     }
 }
 

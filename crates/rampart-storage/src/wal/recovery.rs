@@ -89,7 +89,6 @@ impl Wal {
             recycled_files: Vec::new(),
             empty_files: Vec::new(),
             buffer: Vec::new(),
-            last_group_bytes: 0,
             appended_records: Vec::new(),
             failure: None,
             erasure_flag: Arc::default(),

@@ -62,21 +62,6 @@ fn check_complete(contents: &WalContents, completed_round: u64) -> u64 {
     last_round
 }
 
-/// The marker is the page at which the next group starts.
-#[test]
-fn the_writeback_of_a_marker_starts_only_within_one_group_of_a_long_one() {
-    let disk = create_disk();
-    let mut wal = open_disk(&disk).unwrap().wal;
-    let ranges = [10, 200_000, 10, 10, 10].map(|byte_count| {
-        let record =
-            WalRecord::Batch { round: Round(1), payload: Payload(vec![0; byte_count].into()) };
-        wal.write(&WalWrite { records: vec![record], prune_round: None }).unwrap();
-        disk.get_last_evicted_range()
-    });
-    let marker_bytes: Vec<_> = ranges.windows(2).map(|pair| pair[0].end - pair[1].start).collect();
-    assert_eq!(marker_bytes, [0, 4096, 4096, 0]);
-}
-
 #[test]
 fn appended_records_precede_the_next_group_commit() {
     let disk = create_disk();
