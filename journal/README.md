@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What limits 100 servers on one machine](one-machine-limits.md)
 - [Where a server's CPU time goes at 400 servers](server-cost.md)
 - [What one event costs a server](event-cost.md)
+- [What a server spends: disk, memory and CPU time, item by item](cost-accounts.md)
 - [What the nginx site stores and publishes](proxy-site.md)
 - [Why floods are slow on real servers](floods.md)
 - [Write-ahead log: recycled files](write-ahead-log.md)

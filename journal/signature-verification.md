@@ -62,7 +62,8 @@ Coefficients have 126 bits instead of 128, so that their signed digits fit two p
 | Not built | Why |
 |---|---|
 | One term for a repeated key | A batch of the peak workload repeats under 1% of its keys, by calculation |
-| Tables for the servers' keys | The commitments still need half of the doublings. It would save about 0.6 ms a round at 400 servers |
+
+Tables for the servers' keys were [built later](cost-accounts.md#cpu-time).
 
 ## The same equation for AVX2
 
