@@ -48,6 +48,10 @@ A speed of 33% stands for 400 servers, and 11% for a host with a third of their 
 
 At 6% the p99 is 2.8 s before the onset. In the 9.3 s, a saturated server missed one coin, and had no idle time for its search.
 
+On 400 real servers, two of whose hosts had lost 40 and 55% of their CPU time, one run had a p99 of 4.6 s and refused 0.5%. Certificates paused for at most 1.5 s.
+A server still checked about 110 shares a second: each search of a coin began with the lowest indexes and ended at `f + 1` valid shares, so every further liar caused another one.
+Searches now begin with the signers that none has checked, which lowers the modelled checks by 40%.
+
 ## Rejected
 
 | Option | Reason |

@@ -22,8 +22,8 @@ type Shares = [(ServerIndex, SignatureShare)];
 #[derive(Clone, Copy, Debug, Default)]
 pub struct InvalidSigners {
     servers: ServerSet,
-    /// Those whose latest checked share was valid.
-    repaired: ServerSet,
+    /// Of all servers, those whose latest checked share was valid.
+    verified: ServerSet,
 }
 
 impl InvalidSigners {
@@ -40,7 +40,7 @@ impl InvalidSigners {
             tracing::warn!(?servers, "these servers have sent invalid shares, aggregates or coins");
         }
         self.servers |= servers;
-        self.repaired -= servers;
+        self.verified -= servers;
         if self.servers.len() > committee.get_max_faulty() {
             *self = Self::default();
         }
@@ -48,7 +48,7 @@ impl InvalidSigners {
 
     /// Records the `result` of a check.
     pub fn record_result(&mut self, committee: Committee, result: &ShareCheckResult) {
-        self.repaired |= result.valid_signers & self.servers;
+        self.verified |= result.valid_signers;
         self.add_servers(committee, result.invalid_signers);
     }
 }
@@ -201,12 +201,14 @@ impl ShareCollector {
         };
         let (is_needed, signers) = match scope {
             CheckScope::OtherSigners => (self.has_failed && self.valid.len() < threshold, usable),
-            CheckScope::RepairedSigners => select_missing(stored & invalid_signers.repaired),
+            CheckScope::RepairedSigners => select_missing(stored & invalid_signers.verified),
             CheckScope::InvalidSigners => select_missing(stored),
         };
         let signers = Some(signers - self.valid - self.checking);
         let signers = signers.filter(|signers| is_needed && !signers.is_empty())?;
-        let shares = self.select_shares(signers, CHECK_SHARE_COUNT);
+        // A search ends at the threshold. Liars that it has not reached would each cause another one.
+        let new_signers = Some(signers - invalid_signers.verified).filter(|it| !it.is_empty());
+        let shares = self.select_shares(new_signers.unwrap_or(signers), CHECK_SHARE_COUNT);
         self.checking |= shares.iter().map(|(signer, _)| *signer).collect();
         Some(ShareCheck { verifier: context.verifier.clone(), subject, shares })
     }
@@ -231,5 +233,26 @@ impl ShareCollector {
         max_count: usize,
     ) -> Vec<(ServerIndex, SignatureShare)> {
         signers.iter().take(max_count).map(|signer| (signer, self.shares[&signer])).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_types::Round;
+
+    #[test]
+    fn a_search_starts_with_the_signers_that_no_earlier_one_has_checked() {
+        let contexts = crate::create_test_contexts(64, Default::default());
+        let (context, subject) = (&contexts[0], ShareSubject::Coin(Round(1)));
+        let invalid_signers =
+            InvalidSigners { verified: ServerSet::from_prefix(60), ..Default::default() };
+        let mut collector = ShareCollector { has_failed: true, ..Default::default() };
+        for Context { own_index, signer, .. } in &contexts {
+            collector.insert(*own_index, signer.sign_coin_share(Round(1)));
+        }
+        let check =
+            collector.take_check(context, subject, invalid_signers, CheckScope::OtherSigners);
+        assert_eq!(check.unwrap().run().valid_signers, (60..64).map(ServerIndex).collect());
     }
 }
