@@ -16,3 +16,5 @@ At 200 Mbit/s a write already has that size, so that is no fix for 400 servers.
 
 [The search for invalid shares](../invalid-shares.md) caused the failure of `bad-shares`, and [contended uplinks](../full-uplinks.md) a part of that with delayed acknowledgements.
 `latency_limits::commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server` is expected to fail, with a p99 of about 8 s.
+
+[Traces of 400 servers](../request-floods.md) attribute the remaining miss to the onset and to slow hosts. The bug stays open.

@@ -6,7 +6,6 @@ use super::tcp::configure_socket;
 use super::{NetworkSetup, PeerMismatch, PeerTable, tls};
 use crate::{BuildId, PEER_PROTOCOL_VERSION};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rampart_core::link::ReadRates;
 use rampart_types::{
     Epoch, Federation, FederationId, IdentityKey, MIN_PROTOCOL_VERSION, MemberId, ServerIndex,
     encode,
@@ -118,7 +117,6 @@ pub(super) struct Identity {
 
     incarnation: u64,
     hello_count: AtomicU64,
-    read_rates: ReadRates,
     keepalive_interval: Duration,
     peers: Arc<PeerTable>,
     pub chain_exchange: ChainExchange,
@@ -134,7 +132,6 @@ impl Identity {
             endpoints: Default::default(),
             incarnation: getrandom::u64()?,
             hello_count: AtomicU64::new(0),
-            read_rates: setup.settings.read_rates,
             keepalive_interval: setup.settings.get_keepalive_delay(),
             peers: setup.peers.clone(),
             chain_exchange: ChainExchange::new(setup),
@@ -165,7 +162,7 @@ impl Identity {
         socket: TcpStream,
         dialled_peer: Option<ServerIndex>,
     ) -> Result<Connection, HandshakeError> {
-        configure_socket((&socket).into(), self.read_rates)?;
+        configure_socket((&socket).into())?;
         let (connector, acceptor) = self.select_endpoints();
         let mut stream: TlsStream<_> = if dialled_peer.is_some() {
             let name = ServerName::from(socket.peer_addr()?.ip());

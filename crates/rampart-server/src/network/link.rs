@@ -3,7 +3,7 @@
 use super::frame::{Frame, FrameDecoder, FrameError, FrameKind, SharedMessage, write_frame};
 use super::handshake::{Connection, ConnectionRank};
 use super::inbound::Inbound;
-use super::tcp::{read_tcp_info, resize_receive_buffer};
+use super::tcp::{CongestionSelector, read_tcp_info, resize_receive_buffer};
 use super::{LinkSettings, NetworkCounters, PeerTable, encode_message};
 use crate::read_clock;
 use rampart_core::link::{ReadLimiter, UplinkScheduler};
@@ -84,7 +84,9 @@ impl LinkContext {
         let Some(class) = message.get_reply_class() else {
             return self.inbound.push_message(sender, message, byte_count);
         };
-        if let Some(refusal) = self.uplink.push_request(sender, class, message, byte_count) {
+        if let Some(refusal) =
+            self.uplink.push_request(self.now, sender, class, message, byte_count)
+        {
             self.counters.refused_requests.inc();
             let messages = [encode_message(&refusal, TrafficClass::Repair)];
             self.uplink.push_messages(self.now, ServerSet::from_iter([sender]), &messages);
@@ -144,6 +146,7 @@ pub(super) struct Link {
     /// The retransmitted bytes that have been counted.
     retransmitted_bytes: u64,
     retransmission_check_at: Timestamp,
+    congestion: CongestionSelector,
     /// The last result of [`ReadLimiter::is_flooding`].
     is_flooding: bool,
 }
@@ -177,6 +180,7 @@ impl Link {
             retransmitted_bytes: 0,
             is_flooding: false,
             retransmission_check_at: Timestamp::ZERO,
+            congestion: CongestionSelector::default(),
         }
     }
 
@@ -188,6 +192,7 @@ impl Link {
     /// Sends the frames in `context.write_buffer` together with the link's own.
     pub fn write(&mut self, context: &mut LinkContext) -> Result<(), LinkError> {
         self.encrypt_frames(context)?;
+        self.congestion.count_write(context.write_buffer.len());
         self.count_retransmissions(context)?;
         self.flush(context)
     }
@@ -205,7 +210,8 @@ impl Link {
             context.counters.retransmitted_bytes.inc_by(byte_count);
             context.uplink.charge_retransmission(context.now, self.peer, byte_count as usize);
         }
-        Ok(())
+        let (socket, rates) = ((&self.socket).into(), context.settings.read_rates);
+        self.congestion.update_socket(socket, rates, byte_count as usize, context.now)
     }
 
     /// Writes encrypted data until none is left or the socket is full.

@@ -269,7 +269,7 @@ impl Simulation {
                 continue;
             };
             let uplink = &mut self.get_process(recipient).uplink;
-            if let Some(refusal) = uplink.push_request(sender, class, message, byte_count) {
+            if let Some(refusal) = uplink.push_request(now, sender, class, message, byte_count) {
                 let envelope = Envelope::new(ServerSet::from_iter([sender]), vec![refusal]);
                 self.queue_envelope(recipient, envelope.with_class(TrafficClass::Repair))
                     .expect("the refusal of a decoded request is valid");

@@ -1,6 +1,7 @@
 //! Queues requests, and selects those that a turn of the scheduler answers.
 
 use super::{Lane, MAX_ANSWERED_REQUEST_COUNT, MAX_REQUEST_BYTES, Peer, UplinkScheduler};
+use crate::Timestamp;
 use crate::protocol::{ConsensusMessage, Message, TrafficClass};
 use rampart_types::ServerIndex;
 
@@ -11,6 +12,7 @@ impl<P: Clone> UplinkScheduler<P> {
     /// silent, or refusals could take the peer's whole share.
     pub fn push_request(
         &mut self,
+        now: Timestamp,
         peer: ServerIndex,
         class: TrafficClass,
         request: Message,
@@ -28,6 +30,7 @@ impl<P: Clone> UplinkScheduler<P> {
             return None;
         }
         if let Some(request) = self.peers[peer.as_usize()].requests.push_request(class, request) {
+            self.peers[peer.as_usize()].overflows.count_overflow(now);
             let is_first = !std::mem::replace(&mut self.peers[peer.as_usize()].has_refusal, true);
             return request.into_refusal().filter(|_| is_first);
         }

@@ -30,7 +30,7 @@ use pacer::{MIN_BURST_DURATION, Pacer};
 use rampart_types::{Committee, ServerIndex, ServerSet};
 use reply_charge::ReplyCharge;
 use reply_limiter::ReplyLimiter;
-use request_queue::RequestQueue;
+use request_queue::{OverflowMeter, RequestQueue};
 use std::collections::{BTreeSet, VecDeque};
 use std::{cmp::Reverse, ops::RangeInclusive, time::Duration};
 
@@ -57,6 +57,8 @@ const MIN_VERTEX_CREDIT_COUNT: usize = 400;
 /// The bytes of replies that one retransmitted byte costs its peer. Replies that overfill a peer's
 /// downlink then slow down, and a peer with 3% loss keeps about 80% of its share.
 const RETRANSMISSION_PENALTY_FACTOR: usize = 4;
+/// Multiplies the cost of the replies to a peer whose requests keep overflowing its queue (U7).
+const FLOOD_COST_FACTOR: usize = 8;
 
 /// What the driver does next.
 #[derive(Debug)]
@@ -85,6 +87,7 @@ struct Peer<P> {
     has_refusal: bool,
     /// The messages that are exempt from the [`ReplyCharge`].
     vertex_credit: TokenBucket,
+    overflows: OverflowMeter,
 }
 
 impl<P: Clone> Peer<P> {
@@ -99,6 +102,7 @@ impl<P: Clone> Peer<P> {
             pause_credit: 0,
             has_refusal: false,
             vertex_credit,
+            overflows: OverflowMeter::new(),
         }
     }
 
@@ -218,7 +222,10 @@ impl<P: Clone> UplinkScheduler<P> {
             LinkEvent::Connected => _ = self.connected_peers.insert(peer),
             LinkEvent::Disconnected => self.connected_peers.remove(peer),
         }
-        *state = Peer::new(state.reply_usage, state.vertex_credit);
+        *state = Peer {
+            overflows: state.overflows,
+            ..Peer::new(state.reply_usage, state.vertex_credit)
+        };
         self.set_writable(peer, true);
     }
 
@@ -454,14 +461,21 @@ impl<P: Clone> UplinkScheduler<P> {
             );
             let penalty =
                 std::mem::take(&mut state.penalty).min(self.reply_limiter.get_max_penalty());
-            if !self.batch_order.is_empty() && self.reply_charge.has_batch_load(now) {
+            // A stall has no batches, so it never waits for an honest peer's smaller share.
+            let has_batch_load = self.reply_charge.has_batch_load(now);
+            let factor = if has_batch_load && state.overflows.is_flooding(now) {
+                FLOOD_COST_FACTOR
+            } else {
+                1
+            };
+            if !self.batch_order.is_empty() && has_batch_load {
                 self.unreported_bytes += count_bytes(paced_segments);
             }
             let credited_bytes = state.pause_credit.min(cost);
             state.pause_credit -= credited_bytes;
-            state.reply_usage += (cost - credited_bytes + penalty) as u64;
+            state.reply_usage += ((cost - credited_bytes) * factor + penalty) as u64;
             state.requests.charge_reply(cost);
-            self.reply_limiter.charge_reply(cost + penalty);
+            self.reply_limiter.charge_reply(cost + penalty, factor);
             self.schedule_reply(peer);
             self.batch_deficit += (cost * self.batch_weight / self.compute_reply_weight()) as i64;
         } else {

@@ -102,13 +102,14 @@ impl ReplyLimiter {
         self.virtual_time = self.virtual_time.max(usage as f64);
     }
 
-    /// Charges a reply to the total. Guaranteed replies above it leave only a short debt.
-    pub fn charge_reply(&mut self, cost: usize) {
-        let duration = Duration::from_secs_f64(cost as f64 / self.get_total_rate());
+    /// Charges `factor` times the `cost` of a reply to the total. Guaranteed replies above it leave only a short debt.
+    pub fn charge_reply(&mut self, cost: usize, factor: usize) {
+        let duration = Duration::from_secs_f64((cost * factor) as f64 / self.get_total_rate());
         let now = self.updated_at;
         // The debt must hold one write to each of `f` requesters, at any rate.
-        let max_debt = BURST_DURATION * 2 * self.get_divisor() as u32;
-        self.paid_until = self.paid_until.clamp(now, now + max_debt) + duration;
+        let max_debt = BURST_DURATION * 2 * self.get_divisor().max(factor) as u32;
+        self.paid_until =
+            self.paid_until.max(self.paid_until.clamp(now, now + max_debt) + duration);
     }
 
     fn get_divisor(&self) -> usize {

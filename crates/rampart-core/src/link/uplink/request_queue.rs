@@ -4,6 +4,7 @@
 //! replies. A server often needs a batch or an entry in order to stop its more urgent requests.
 
 use crate::protocol::{ConsensusMessage, Message, TrafficClass};
+use crate::{Timestamp, link::TokenBucket};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The limit on one peer's queued requests.
@@ -17,6 +18,30 @@ const MAX_SKIPPED_BYTES: u64 = 64 << 10;
 const OVERDUE_SHARE_DIVISOR: u64 = 4;
 /// The cost of a turn without its replies, so that requests without a reply make a class overdue too.
 const TURN_BYTES: u64 = 1 << 10;
+
+/// The rate and the burst of dropped requests above which a peer floods. An honest peer limits its
+/// outstanding requests, and asks another source after a refusal.
+const OVERFLOWS_PER_SECOND: f64 = 4.0;
+const OVERFLOW_BURST_COUNT: usize = 16;
+
+/// Counts the requests that a peer's full queue has dropped (U7).
+#[derive(Clone, Copy)]
+pub(super) struct OverflowMeter(TokenBucket);
+
+impl OverflowMeter {
+    pub fn new() -> Self {
+        Self(TokenBucket::new(OVERFLOWS_PER_SECOND))
+    }
+
+    /// Counts one dropped request. The debt is limited to a second burst, which takes 4 s to repay.
+    pub fn count_overflow(&mut self, now: Timestamp) {
+        self.0.spend(self.0.get_balance(2 * OVERFLOW_BURST_COUNT, now).min(1), now);
+    }
+
+    pub fn is_flooding(&self, now: Timestamp) -> bool {
+        self.0.get_balance(OVERFLOW_BURST_COUNT, now) == 0
+    }
+}
 
 #[derive(Default)]
 struct ClassQueue {

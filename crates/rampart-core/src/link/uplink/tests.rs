@@ -76,7 +76,13 @@ impl Driver {
     ) -> Option<Message> {
         let request = ConsensusMessage::RecoveryRequest { nonce: self.replies.len() as u64 };
         self.replies.push(build_message(class, reply_bytes));
-        self.scheduler.push_request(ServerIndex(peer), class, Message::Consensus(request), 10)
+        self.scheduler.push_request(
+            self.now,
+            ServerIndex(peer),
+            class,
+            Message::Consensus(request),
+            10,
+        )
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -114,11 +120,11 @@ impl Driver {
         self.scheduler.complete_answer(peer);
     }
 
-    /// Fills the request queues of `peers`.
+    /// Fills the request queues of `peers`, each until its first refusal.
     fn start_flood(&mut self, peers: RangeInclusive<u16>, class: TrafficClass, reply_bytes: usize) {
         for peer in peers {
-            (0..MAX_QUEUED_REQUEST_COUNT)
-                .for_each(|_| _ = self.push_request(peer, class, reply_bytes));
+            let mut requests = 0..MAX_QUEUED_REQUEST_COUNT;
+            requests.find_map(|_| self.push_request(peer, class, reply_bytes));
         }
     }
 
@@ -203,6 +209,26 @@ fn up_to_f_requesters_get_a_third_of_an_idle_uplink() {
         driver.run_for(Duration::from_secs(10));
         let percent = driver.compute_percent(1..=peer_count, TrafficClass::History);
         assert!((31.0..=35.0).contains(&percent), "{peer_count}: {percent}");
+    }
+}
+
+#[test]
+fn peers_whose_requests_keep_overflowing_get_an_eighth_of_their_share_beside_own_batches() {
+    // (bytes of a batch, further requests in each round, percentages of the uplink)
+    for (batch_bytes, request_count, expected_percents) in
+        [(3100, 20, 4.0..=6.0), (3100, 0, 30.0..=35.0), (10, 20, 30.0..=35.0)]
+    {
+        let mut driver = Driver::new();
+        driver.start_flood(1..=133, TrafficClass::History, 100_000);
+        for _ in 0..150 {
+            for peer in (1..=133).cycle().take(133 * request_count) {
+                driver.push_request(peer, TrafficClass::History, 100_000);
+            }
+            driver.push_proposal(batch_bytes);
+            driver.run_for(ROUND_INTERVAL);
+        }
+        let percent = driver.compute_percent(1..=133, TrafficClass::History);
+        assert!(expected_percents.contains(&percent), "{batch_bytes}, {request_count}: {percent}");
     }
 }
 
@@ -458,7 +484,13 @@ fn count_vertices_by_turn(peer_count: u16) -> Vec<usize> {
     for (peer, round) in (1..=peer_count).flat_map(|peer| (1..=8).map(move |it| (peer, it))) {
         let (round, authors) = (rampart_types::Round(round), Box::new(build_set(0..400)));
         let request = Message::Consensus(ConsensusMessage::VerticesRequest { round, authors });
-        scheduler.push_request(ServerIndex(peer), TrafficClass::Repair, request, 60);
+        scheduler.push_request(
+            Timestamp::ZERO,
+            ServerIndex(peer),
+            TrafficClass::Repair,
+            request,
+            60,
+        );
     }
     let count_vertices = |request: &Message| match request {
         Message::Consensus(ConsensusMessage::VerticesRequest { authors, .. }) => authors.len(),
@@ -546,7 +578,11 @@ fn only_the_newest_certificate_request_of_a_peer_is_answered() {
     let mut scheduler = Driver::new().scheduler;
     for certified_index in (1..=100).map(rampart_types::CommitIndex) {
         let request = Message::Consensus(ConsensusMessage::CertificateRequest { certified_index });
-        assert!(scheduler.push_request(ServerIndex(1), TrafficClass::Repair, request, 9).is_none());
+        assert!(
+            scheduler
+                .push_request(Timestamp::ZERO, ServerIndex(1), TrafficClass::Repair, request, 9)
+                .is_none()
+        );
     }
     let Some(Turn::Answer { requests, .. }) = scheduler.poll_turn(Timestamp::ZERO) else {
         panic!("no request is answered");
@@ -591,7 +627,7 @@ fn a_spare_request_for_a_batch_that_is_in_transit_to_its_sender_is_dropped() {
         let request = Message::Consensus(ConsensusMessage::BatchRequest { header, is_urgent });
         let class = request.get_reply_class().unwrap();
         for _ in 0..2 {
-            driver.scheduler.push_request(ServerIndex(1), class, request.clone(), 40);
+            driver.scheduler.push_request(driver.now, ServerIndex(1), class, request.clone(), 40);
         }
         for _ in 0..2 {
             driver.run_for(Duration::from_secs(1));
