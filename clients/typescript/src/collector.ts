@@ -44,6 +44,8 @@ export class Collector {
   private readonly openRequests = new Map<MatchRequest, Promise<{ request: MatchRequest; result: MatchReply | Error }>>();
   /** The requests that were open at a hedge. */
   private readonly overdueRequests = new Set<MatchRequest>();
+  /** The durations of the valid replies without entries, ascending. */
+  private replyDurationsMs: number[] = [];
   private replies: MatchReply[] = [];
   private page?: CoveredPage;
   private lastError?: Error;
@@ -76,15 +78,16 @@ export class Collector {
 
   private async runRequests(): Promise<void> {
     const { signal } = this.controller;
-    let hedgeTimer = sleepFor(HEDGE_DELAY_MS, signal);
+    let lastHedgeTime = this.startTime;
     let endTime: number | undefined;
     this.addFirstRequests();
     while (this.openRequests.size > 0) {
-      const outcome = await Promise.race([...this.openRequests.values(), endTime === undefined ? hedgeTimer : sleepFor(endTime - performance.now(), signal)]);
+      const timer = sleepFor((endTime ?? lastHedgeTime + this.computeHedgeDelay()) - performance.now(), signal);
+      const outcome = await Promise.race([...this.openRequests.values(), timer]);
       if (!outcome) {
         for (const request of this.openRequests.keys()) this.overdueRequests.add(request);
         if (this.page) return;
-        hedgeTimer = sleepFor(HEDGE_DELAY_MS, signal);
+        lastHedgeTime = performance.now();
         if (this.countTimelyWitnesses() < this.countWitnesses()) this.addWitnessRequests(Math.max(1, this.federation.maxFaultyCount));
         this.addMissingRequests();
         continue;
@@ -110,6 +113,11 @@ export class Collector {
     const largeRequest = [...this.openRequests.keys()].find((other) => hasEntries(other) && other.maxBytes === INITIAL_PAGE_BYTES && other.hasHeaders);
     const durationMs = request.maxBytes === HEDGED_PAGE_BYTES ? performance.now() - request.startTime : Infinity;
     return largeRequest && Math.min(endTime, largeRequest.startTime + (2 * durationMs * INITIAL_PAGE_BYTES) / HEDGED_PAGE_BYTES);
+  }
+
+  /** If small replies are slow, further requests would only congest the link. The `f + 1` fastest include an honest one. */
+  private computeHedgeDelay(): number {
+    return Math.max(HEDGE_DELAY_MS, 2 * (this.replyDurationsMs.slice(0, this.federation.maxFaultyCount + 1).at(-1) ?? 0));
   }
 
   /** Returns the number of servers whose word suffices: `f + 1`, or all listed ones. */
@@ -204,7 +212,11 @@ export class Collector {
     if (result instanceof Error) {
       this.lastError = result;
       this.servers.demoteServer(request.url);
-    } else this.replies.push(result);
+    } else {
+      if (result.kind === "positions") this.replyDurationsMs = [...this.replyDurationsMs, performance.now() - request.startTime - request.waitMs].sort((left, right) => left - right);
+      this.replies.push(result);
+      this.positionTracker.recordReply(request.url);
+    }
     this.replies = this.replies.filter(({ certificate }) => this.positionTracker.isAcceptable(certificate));
     return (this.page = combineReplies(this.federation, this.query, this.replies, this.countWeakQuorum(), this.knownPosition));
   }

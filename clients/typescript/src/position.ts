@@ -259,6 +259,11 @@ export class PositionTracker {
     await Promise.race([Promise.all(urls.map(askServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
   }
 
+  /** Records a valid reply outside a poll. */
+  recordReply(url: string): void {
+    this.unresponsiveDeadlines.delete(url);
+  }
+
   /** Returns false for a server that has recently timed out, and has not replied since. */
   isResponsive(url: string): boolean {
     return performance.now() >= (this.unresponsiveDeadlines.get(url) ?? 0);

@@ -57,8 +57,8 @@ pub struct FederationClient {
     pub(crate) request_size: Arc<RequestSize>,
     /// The servers that gave no checkpoint in a recent poll, and have not replied since.
     pub(crate) silent_indexes: Arc<Mutex<BTreeSet<usize>>>,
-    /// The servers whose last request for a page of matches has failed or outlasted the hedge delay.
-    pub(crate) late_witness_indexes: Arc<Mutex<BTreeSet<usize>>>,
+    /// The servers that were late or failed in the first poll, or in their last request for matches.
+    pub(crate) late_indexes: Arc<Mutex<BTreeSet<usize>>>,
     /// The newest checkpoint that this client has verified.
     pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
     /// Whether a poll of all servers has had the reply of a `current` one.
@@ -94,7 +94,7 @@ impl FederationClient {
         }
         let client = Self {
             silent_indexes: Arc::default(),
-            late_witness_indexes: Arc::default(),
+            late_indexes: Arc::default(),
             known_checkpoint: Arc::default(),
             has_polled: Arc::default(),
             poll_time: Arc::default(),

@@ -171,8 +171,12 @@ impl FederationClient {
                 deadline = deadline.min(Some(Instant::now() + HEDGE_DELAY));
             }
         }
-        if !current_indexes.is_empty() && (is_first_poll || !has_weak_quorum) {
-            awaited_indexes.union(&failed_indexes).for_each(|index| self.mark_silent(*index));
+        let missing_indexes = awaited_indexes.union(&failed_indexes);
+        if !has_weak_quorum && !current_indexes.is_empty() {
+            missing_indexes.for_each(|index| self.mark_silent(*index));
+        } else if has_weak_quorum && is_first_poll {
+            // No later poll waits for them, and probes would congest a slow link.
+            self.lock_late_indexes().extend(missing_indexes);
         }
         if !requests.is_empty() {
             // A late reply still informs the next calls.
@@ -323,6 +327,18 @@ impl FederationClient {
 
     pub(crate) fn count_responsive_servers(&self) -> usize {
         self.servers.len() - self.lock_silent_indexes().len()
+    }
+
+    /// Returns [`Self::list_server_indexes`], with the late and then the silent servers last.
+    pub(crate) fn list_responsive_servers_first(&self) -> Vec<usize> {
+        let (silent_indexes, late_indexes) = (self.lock_silent_indexes(), self.lock_late_indexes());
+        let mut indexes = Vec::from_iter(self.list_server_indexes());
+        indexes.sort_by_key(|it| (silent_indexes.contains(it), late_indexes.contains(it)));
+        indexes
+    }
+
+    pub(crate) fn lock_late_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.late_indexes.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn lock_silent_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {

@@ -79,9 +79,8 @@ impl FederationClient {
     /// A liar cannot raise it, and too low a result costs only a rejected event.
     async fn fetch_work_bits(&self) -> u64 {
         let witness_count = self.get_weak_quorum().min(self.servers.len());
-        let silent_indexes = self.lock_silent_indexes().clone();
-        let indexes = self.list_server_indexes().filter(|it| !silent_indexes.contains(it));
-        let indexes = indexes.take(2 * witness_count - 1);
+        let server_count = self.count_responsive_servers().min(2 * witness_count - 1);
+        let indexes = self.list_responsive_servers_first().into_iter().take(server_count);
         let replies: FuturesUnordered<_> = indexes.map(|it| self.fetch_server_status(it)).collect();
         let replies: Vec<_> = replies.take_until(tokio::time::sleep(HEDGE_DELAY)).collect().await;
         let mut values: Vec<_> =

@@ -14,7 +14,7 @@ use crate::{ClientError, ErrorCause, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::{Checkpoint, Position, api::ReceiptError};
 use std::collections::BTreeSet;
-use std::sync::{Arc, MutexGuard, atomic::Ordering::Relaxed};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -63,6 +63,8 @@ pub(super) struct Collector<'a> {
     unsent_requests: Vec<Arc<MatchRequest>>,
     /// The last hedge. Requests that started before it are overdue.
     last_hedge_time: Instant,
+    /// The durations of the valid replies without entries, ascending.
+    reply_durations: Vec<Duration>,
     replies: Vec<MatchReply>,
     page: Option<CoveredPage>,
     last_error: Option<ClientError>,
@@ -72,21 +74,19 @@ pub(super) struct Collector<'a> {
 impl<'a> Collector<'a> {
     pub fn new(client: &'a FederationClient, query: &'a EntryQuery, hints: &'a PageHints) -> Self {
         let (start_time, silent_indexes) = (Instant::now(), client.lock_silent_indexes().clone());
-        let mut server_indexes = Vec::from_iter(client.list_server_indexes());
-        let late_indexes = client.lock_late_witness_indexes();
-        server_indexes.sort_by_key(|it| (silent_indexes.contains(it), late_indexes.contains(it)));
         Self {
             client,
             query,
             hints,
             start_time,
             known_position: client.get_known_position(),
-            server_indexes,
+            server_indexes: client.list_responsive_servers_first(),
             silent_indexes,
             sent_requests: Vec::new(),
             open_requests: Vec::new(),
             unsent_requests: Vec::new(),
             last_hedge_time: start_time,
+            reply_durations: Vec::new(),
             replies: Vec::new(),
             page: None,
             last_error: None,
@@ -126,7 +126,7 @@ impl<'a> Collector<'a> {
             results.extend(self.unsent_requests.drain(..).map(|request| async move {
                 (client.fetch_reply(&request, query).await, request)
             }));
-            let wake_time = end_time.unwrap_or(self.last_hedge_time + HEDGE_DELAY);
+            let wake_time = end_time.unwrap_or(self.last_hedge_time + self.compute_hedge_delay());
             match timeout_at(wake_time, results.next()).await {
                 Ok(None) => return Ok(()),
                 Ok(Some((result, request))) => {
@@ -154,7 +154,7 @@ impl<'a> Collector<'a> {
                 }
                 Err(_) => {
                     let open_indexes = self.open_requests.iter().map(|it| it.server_index);
-                    client.lock_late_witness_indexes().extend(open_indexes);
+                    client.lock_late_indexes().extend(open_indexes);
                     if self.page.is_some() {
                         return Ok(());
                     }
@@ -180,6 +180,13 @@ impl<'a> Collector<'a> {
         let size_ratio = (INITIAL_PAGE_BYTES / HEDGED_PAGE_BYTES) as u32;
         let time = large_request.start_time + 2 * size_ratio * request.start_time.elapsed();
         end_time.into_iter().chain((request.max_bytes == HEDGED_PAGE_BYTES).then_some(time)).min()
+    }
+
+    /// If small replies are slow, further requests would only congest the link. The `f + 1` fastest
+    /// include an honest one.
+    fn compute_hedge_delay(&self) -> Duration {
+        let duration = self.reply_durations.iter().take(self.client.get_weak_quorum()).next_back();
+        HEDGE_DELAY.max(2 * duration.copied().unwrap_or_default())
     }
 
     fn count_witnesses(&self) -> usize {
@@ -338,12 +345,17 @@ impl<'a> Collector<'a> {
         self.has_valid_reply |= matches!(cause, Ok(_) | Err(Some(ErrorCause::RetiredSigners)));
         match result {
             Ok(reply) => {
-                self.client.lock_late_witness_indexes().remove(&reply.server_index);
+                self.client.lock_late_indexes().remove(&reply.server_index);
+                if reply.kind == RequestKind::Positions {
+                    self.reply_durations
+                        .push(request.start_time.elapsed().saturating_sub(request.wait));
+                    self.reply_durations.sort_unstable();
+                }
                 self.replies.push(reply);
             }
             Err(error) if error.is_final() => return Err(error),
             Err(error) => {
-                self.client.lock_late_witness_indexes().insert(request.server_index);
+                self.client.lock_late_indexes().insert(request.server_index);
                 self.last_error = Some(error);
             }
         }
@@ -378,11 +390,5 @@ impl<'a> Collector<'a> {
             build_error(client.get_preferred_index(), ErrorCause::from_invalid_reply(reason))
         });
         MissingPage { error, may_be_lag }
-    }
-}
-
-impl FederationClient {
-    fn lock_late_witness_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
-        self.late_witness_indexes.lock().expect("no holder of the lock panics")
     }
 }
