@@ -25,6 +25,7 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     operation_count: u64,
     sync_count: u64,
+    listing_count: u64,
     read_count: u64,
     prefetch_count: u64,
     read_bytes: u64,
@@ -115,6 +116,11 @@ impl MemoryDisk {
     /// Returns the number of syncs of files and of the directory.
     pub fn get_sync_count(&self) -> u64 {
         self.0.lock().sync_count
+    }
+
+    /// Returns the number of listings of the directory.
+    pub fn get_listing_count(&self) -> u64 {
+        self.0.lock().listing_count
     }
 
     /// Returns the number of successful reads.
@@ -389,7 +395,8 @@ impl Disk for MemoryDisk {
     }
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
+        state.listing_count += 1;
         let files = state.files.iter();
         Ok(files.map(|(name, inode)| (name.clone(), inode.lock().bytes.len() as u64)).collect())
     }

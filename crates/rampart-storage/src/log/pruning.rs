@@ -4,7 +4,7 @@ use super::Log;
 use super::base::BASE_FILE_NAME;
 use crate::checksum::write_sealed_file;
 use crate::error::LogResult;
-use crate::segment::parse_segment_file_name;
+use crate::segment::{measure_segment_files, parse_segment_file_name};
 use rampart_core::ledger::DiskUsage;
 use rampart_types::Seal;
 use std::{collections::BTreeMap, io};
@@ -27,17 +27,32 @@ impl Log {
         })
     }
 
-    /// Removes the segment of `seal` from the log if it is the first one, and deletes all files up to
-    /// its end. Returns `false` while a start would replay a part of it.
-    pub(super) fn prune_segment(&self, seal: &Seal) -> LogResult<bool> {
+    /// Measures the newest segment of `usage` again, and those that the log has started since.
+    pub(super) fn update_disk_usage(&self, usage: &mut DiskUsage) -> io::Result<()> {
+        let last_segment = usage.segments.pop();
+        let (last_position, last_bytes) = last_segment.unwrap_or_default();
+        let new_positions =
+            self.segments.list_first_positions().into_iter().filter(|it| *it > last_position);
+        usage.used_bytes -= last_bytes;
+        for first_position in last_segment.map(|it| it.0).into_iter().chain(new_positions) {
+            let byte_count = measure_segment_files(&*self.disk, first_position)?;
+            usage.used_bytes += byte_count;
+            usage.segments.push((first_position, byte_count));
+        }
+        usage.space = self.disk.measure_space()?;
+        Ok(())
+    }
+
+    /// Removes the segment of `seal` from the log if it is the first one, and deletes the files of
+    /// `usage` up to its end. Returns `false` while a start would replay a part of it.
+    pub(super) fn prune_segment(&self, seal: &Seal, usage: &mut DiskUsage) -> LogResult<bool> {
         let write_base = || write_sealed_file(&*self.disk, BASE_FILE_NAME, &seal.last_position);
         let remove_files = || {
-            let names = self.disk.list_names(&|it| parse_segment_file_name(it).is_some())?;
-            let positions = names.iter().filter_map(|name| parse_segment_file_name(name));
-            let mut positions = Vec::from_iter(positions.filter(|it| *it <= seal.last_position));
-            positions.sort_unstable();
-            positions.dedup();
-            positions.into_iter().try_for_each(|it| self.segments.remove_segment(it, None))
+            let count = usage.segments.partition_point(|it| it.0 <= seal.last_position);
+            usage.segments.drain(..count).try_for_each(|(first_position, byte_count)| {
+                usage.used_bytes -= byte_count;
+                self.segments.remove_segment(first_position, None)
+            })
         };
         Ok(self.remove_prefix(seal.last_position, write_base, remove_files)?)
     }

@@ -71,6 +71,16 @@ pub(crate) fn parse_segment_file_name(name: &str) -> Option<Position> {
     })
 }
 
+/// Returns the total length of the files of the segment at `first_position`.
+pub(crate) fn measure_segment_files(disk: &dyn Disk, first_position: Position) -> io::Result<u64> {
+    let get_length =
+        |prefix| match disk.open_file_read_only(&format_file_name(prefix, first_position)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            result => result?.get_length(),
+        };
+    [ENTRIES_PREFIX].into_iter().chain(DERIVED_PREFIXES).map(get_length).sum()
+}
+
 /// The intact entries that a read has found, and how far it has looked.
 pub(crate) struct RunCollector {
     pub runs: Vec<EntryRun>,

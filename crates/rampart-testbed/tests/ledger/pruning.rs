@@ -181,6 +181,26 @@ fn pruned_servers_serve_every_position_and_call_no_pruned_event_absent() {
 }
 
 #[test]
+fn pruning_many_segments_lists_the_directory_only_for_its_periodic_measurements() {
+    let (mut federation, _) = seal_history(4, 40);
+    federation.set_disk_limit(0, DiskLimit::Bytes(1));
+    let disk = federation.network.servers[0].disk.clone();
+    federation.network.run_until(|it| it.get_process(0).log.get_first_position() > Position(1));
+    let count_segments = || disk.list_names(&|it| it.starts_with("entries-")).unwrap().len() as u64;
+    let (segment_count, listing_count) = (count_segments(), disk.get_listing_count());
+    let wait = Some(PruningWait::Retention);
+    federation.network.run_until(|it| it.get_process(0).status.storage.pruning_wait == wait);
+    let listing_count = disk.get_listing_count() - listing_count;
+    let pruned_count = segment_count - count_segments();
+    assert!(
+        pruned_count > 20 && listing_count < pruned_count / 2,
+        "{listing_count} listings for {pruned_count} segments"
+    );
+    let used_bytes: u64 = disk.list_files().unwrap().values().sum();
+    assert!(federation.get_storage(0).used_bytes.abs_diff(used_bytes) < used_bytes / 20);
+}
+
+#[test]
 fn a_pruned_server_restarts_without_any_derived_file_and_executes_like_its_peers() {
     let (mut federation, entries) = prune_history(4);
     for prefix in ["index-manifest", "accounts", "tree-", "ids-", "control-state-", "table-"] {

@@ -17,6 +17,7 @@ const RETAINED_WINDOW_COUNT: u64 = 2;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const TOTAL_BYTES_PER_RESERVE_BYTE: u64 = 16;
 /// A measurement lists all files, so the pause after it is at least this multiple of its duration.
+/// The steps in between only add the new segments to it.
 const MEASUREMENT_PAUSE_FACTOR: u32 = 20;
 const MAX_MEASUREMENT_PAUSE: Duration = Duration::from_secs(30);
 
@@ -50,7 +51,7 @@ enum Outcome {
     Failed(StoreError),
 }
 
-pub(in crate::ledger) struct PruningStep(Result<(StorageStatus, Outcome), StoreError>);
+pub(in crate::ledger) struct PruningStep(Result<(StorageStatus, Outcome, DiskUsage), StoreError>);
 
 pub(super) struct Pruner {
     limit: Option<DiskLimit>,
@@ -59,9 +60,12 @@ pub(super) struct Pruner {
     min_pause: Duration,
     /// `None` before the first measurement.
     status: Option<StorageStatus>,
+    /// The last measurement with the changes since, unless a job has it.
+    usage: Option<DiskUsage>,
     /// The start of the outstanding job.
     job_started_at: Option<Timestamp>,
     next_step_at: Timestamp,
+    next_measurement_at: Timestamp,
 }
 
 /// Returns the reserve of a file system of `total_bytes`.
@@ -82,11 +86,21 @@ fn find_prunable_seal(
     is_old.then_some(seal).ok_or(PruningWait::Retention)
 }
 
-fn measure_storage(
+/// Updates `previous`, or else measures all files.
+fn measure_usage(
     stores: &HistoryStores,
-    rules: &PruningRules,
-) -> Result<(StorageStatus, Option<Position>), StoreError> {
-    let DiskUsage { used_bytes, shard_bytes, segments, space } = stores.log.measure_disk()?;
+    previous: Option<DiskUsage>,
+) -> Result<DiskUsage, StoreError> {
+    // Pruning a later segment would also drop one that the backfill has attached since.
+    let first_position = stores.log.get_first_position();
+    match previous.filter(|it| it.segments.first().is_some_and(|it| it.0 <= first_position)) {
+        Some(mut usage) => stores.log.update_disk_usage(&mut usage).map(|()| usage),
+        None => stores.log.measure_disk(),
+    }
+}
+
+fn build_status(stores: &HistoryStores, usage: &DiskUsage, rules: &PruningRules) -> StorageStatus {
+    let DiskUsage { used_bytes, shard_bytes, ref segments, space } = *usage;
     let max_bytes = rules.limit.resolve_bytes(space.map(|it| it.1));
     let prunable_segments = segments.iter().take_while(|(position, _)| {
         max_bytes.is_some() && find_prunable_seal(stores, *position, rules).is_ok()
@@ -94,7 +108,7 @@ fn measure_storage(
     // The second reserve lets pruning start before the disk counts as full.
     let max_used_bytes =
         space.map(|(free, total)| (used_bytes + free).saturating_sub(2 * compute_reserve(total)));
-    let status = StorageStatus {
+    StorageStatus {
         used_bytes,
         shard_bytes,
         prunable_bytes: prunable_segments.map(|it| it.1).sum(),
@@ -102,15 +116,15 @@ fn measure_storage(
         capacity_bytes: max_bytes.into_iter().chain(max_used_bytes).min(),
         is_full: space.is_some_and(|(free, total)| free < compute_reserve(total)),
         ..StorageStatus::default()
-    };
-    Ok((status, segments.first().map(|it| it.0)))
+    }
 }
 
 fn prune_segment(
     stores: &HistoryStores,
-    position: Position,
+    usage: &mut DiskUsage,
     rules: &PruningRules,
 ) -> Result<Outcome, StoreError> {
+    let Some(&(position, _)) = usage.segments.first() else { return Ok(Outcome::Idle) };
     let seal = match find_prunable_seal(stores, position, rules) {
         Ok(seal) => seal,
         Err(wait) => return Ok(Outcome::Waiting(wait)),
@@ -122,7 +136,7 @@ fn prune_segment(
             return Ok(Outcome::MissingShard(seal));
         }
     }
-    Ok(match stores.log.prune_segment(&seal)? {
+    Ok(match stores.log.prune_segment(&seal, usage)? {
         true => Outcome::Pruned,
         false => Outcome::Waiting(PruningWait::Retention),
     })
@@ -131,15 +145,18 @@ fn prune_segment(
 fn run_step(
     stores: &HistoryStores,
     mut rules: PruningRules,
-) -> Result<(StorageStatus, Outcome), StoreError> {
-    let (status, oldest_position) = measure_storage(stores, &rules)?;
+    previous_usage: Option<DiskUsage>,
+) -> Result<(StorageStatus, Outcome, DiskUsage), StoreError> {
+    let mut usage = measure_usage(stores, previous_usage)?;
+    let status = build_status(stores, &usage, &rules);
     let is_due = rules.is_enabled
         && status.max_bytes.and(status.capacity_bytes).is_some_and(|it| status.used_bytes > it);
     if status.is_full {
         rules.fragment_indexes.clear();
     }
-    let outcome = oldest_position.filter(|_| is_due).map(|it| prune_segment(stores, it, &rules));
-    Ok((status, outcome.unwrap_or(Ok(Outcome::Idle)).unwrap_or_else(Outcome::Failed)))
+    let outcome =
+        if is_due { prune_segment(stores, &mut usage, &rules) } else { Ok(Outcome::Idle) };
+    Ok((status, outcome.unwrap_or_else(Outcome::Failed), usage))
 }
 
 impl Pruner {
@@ -151,8 +168,10 @@ impl Pruner {
             retained_entry_count: RETAINED_WINDOW_COUNT.saturating_mul(parameters.replay_window),
             min_pause: config.request_timeout,
             status: config.disk_limit.is_none().then(StorageStatus::default),
+            usage: None,
             job_started_at: None,
             next_step_at: Timestamp::ZERO,
+            next_measurement_at: Timestamp::ZERO,
         }
     }
 
@@ -179,12 +198,20 @@ impl Pruner {
         repair: &mut ShardRepair,
         now: Timestamp,
     ) {
-        let duration = now.saturating_sub(self.job_started_at.take().unwrap_or(now));
-        let pause = (duration * MEASUREMENT_PAUSE_FACTOR).min(MAX_MEASUREMENT_PAUSE);
-        self.next_step_at = now + pause.max(self.min_pause);
+        let started_at = self.job_started_at.take().unwrap_or(now);
+        if started_at >= self.next_measurement_at {
+            let pause = now.saturating_sub(started_at) * MEASUREMENT_PAUSE_FACTOR;
+            self.next_measurement_at = now + pause.min(MAX_MEASUREMENT_PAUSE).max(self.min_pause);
+        }
+        self.next_step_at = now + self.min_pause;
         let previous = self.get_status();
-        let (mut status, outcome) =
-            result.unwrap_or_else(|it| (previous.clone(), Outcome::Failed(it)));
+        let (mut status, outcome) = match result {
+            Ok((status, outcome, usage)) => {
+                self.usage = (!matches!(outcome, Outcome::Failed(_))).then_some(usage);
+                (status, outcome)
+            }
+            Err(error) => (previous.clone(), Outcome::Failed(error)),
+        };
         match outcome {
             Outcome::Idle => {}
             Outcome::Pruned => self.next_step_at = now,
@@ -211,11 +238,17 @@ impl Pruner {
     }
 
     pub fn poll(&mut self, scope: &mut Scope, is_backfilling: bool) {
-        let Some(limit) = self.limit else { return };
+        let (Some(limit), now) = (self.limit, scope.effects.now) else { return };
+        let is_measurement_due = now >= self.next_measurement_at;
         // The pause needs no timer, because the ledger polls at least once a second.
-        if self.job_started_at.is_some() || scope.effects.now < self.next_step_at {
+        if self.job_started_at.is_some() || now < self.next_step_at {
             return;
         }
+        // Only a measurement finds the segments of the backfill.
+        if is_backfilling && !is_measurement_due {
+            return;
+        }
+        let usage = self.usage.take().filter(|_| !is_measurement_due);
         let rules = PruningRules {
             limit,
             max_position: scope.stores.log.get_log_size() - self.retained_entry_count,
@@ -225,9 +258,9 @@ impl Pruner {
                 && scope.log.is_executing()
                 && scope.log.has_reached_epoch(),
         };
-        self.job_started_at = Some(scope.effects.now);
+        self.job_started_at = Some(now);
         start_job(scope.stores, scope.effects, move |_, stores| {
-            Step::Pruning(PruningStep(run_step(stores, rules)))
+            Step::Pruning(PruningStep(run_step(stores, rules, usage)))
         });
     }
 }

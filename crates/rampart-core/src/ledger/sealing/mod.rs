@@ -71,9 +71,12 @@ pub trait SharedLog: Send + Sync {
     /// Lists all files of the data directory.
     fn measure_disk(&self) -> Result<DiskUsage, StoreError>;
 
-    /// Durably moves the first position past the segment of `seal`, unless it is there, and deletes all
-    /// segments up to that one. Returns `false`, and changes nothing, while a start would replay it.
-    fn prune_segment(&self, seal: &Seal) -> Result<bool, StoreError>;
+    /// Adds the growth of the log's segments to an earlier measurement, without a listing.
+    fn update_disk_usage(&self, usage: &mut DiskUsage) -> Result<(), StoreError>;
+
+    /// Durably moves the first position past the segment of `seal`, unless it is there, and deletes the
+    /// segments of `usage` up to that one. Returns `false`, and changes nothing, while a start would replay it.
+    fn prune_segment(&self, seal: &Seal, usage: &mut DiskUsage) -> Result<bool, StoreError>;
 
     /// Returns the unverified entries of `positions` up to the first missing one, from the segment
     /// that starts at `segment_start`. It need not be part of the log, or exist.

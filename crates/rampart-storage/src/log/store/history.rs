@@ -100,8 +100,12 @@ impl SharedLog for LogReader {
         Ok(self.log.measure_disk()?)
     }
 
-    fn prune_segment(&self, seal: &Seal) -> Result<bool, StoreError> {
-        self.log.guard_write(|| self.log.prune_segment(seal))
+    fn update_disk_usage(&self, usage: &mut DiskUsage) -> Result<(), StoreError> {
+        Ok(self.log.update_disk_usage(usage)?)
+    }
+
+    fn prune_segment(&self, seal: &Seal, usage: &mut DiskUsage) -> Result<bool, StoreError> {
+        self.log.guard_write(|| self.log.prune_segment(seal, usage))
     }
 
     fn read_old_entries(
