@@ -1,7 +1,7 @@
-# client3-08: the TypeScript feed delivered nothing on a slow link (partly open)
+# client3-08: the TypeScript feed delivered nothing on a slow link
 
-**Open below the minimum link.** The [failover policy](../client-failover.md) replaced the mechanisms described below, and two tests got faster links with it.
-Both are back with their original rates. The feed from 9 servers at 32 kbit/s gets no entry in the first 200 KiB, which is an expected failure.
+**Fixed for feeds.** They [measure the link](../client-speed.md#feeds-on-a-slow-link), and stop their hedging. "a feed of the largest entries from 9 servers makes progress at 32 kbit/s" is a normal test now,
+and `feed_stops_hedging_on_a_link_that_all_servers_share` covers Rust. The [failover policy](../client-failover.md) has replaced the mechanisms of the first fix, which are described below.
 
 **Fixed for `rampart submit`.** At 100 B/s a reply is silent for longer than the inactivity timeout of 15 s, so every retry failed too. That timeout is now an eighth of `--timeout-seconds`, from 15 to 120 s.
 `client_faults::a_command_waits_for_a_slow_link_as_long_as_its_timeout_allows` was an ignored expected failure, and passes in 41 s as it was in `9514d56`. The cost: with a timeout above 120 s, a lost connection to the only listed server is replaced later.
@@ -26,5 +26,3 @@ Both are back with their original rates. The feed from 9 servers at 32 kbit/s ge
 | 256 kbit/s | 96 (17 s) | 95 (14 s) | 46 (13 s) |
 
 **Cost.** Up to five cancelled pages are wasted before the size fits. During a pause of the hedged requests, each withholding server adds its own delay.
-
-**Open.** With 9 listed servers below about 100 kbit/s, probes and hedged copies of a large entry fill the link and time out. With at most `f` listed servers, one that is down prevents the pause. Expected to fail: "a feed of the largest entries from 9 servers makes progress at 32 kbit/s".
