@@ -7,9 +7,9 @@ At 400 servers and peak load, a server of 0.4.0 took 0.54 core and 626 MB, from 
 
 "Zen 3" below is a VM with 32 vCPUs and no other work. "Zen 5" is three vCPUs of a VM at a load average of 50 to 80.
 
-## No regression from the fixes of 0.5.0
+## The fixes of 0.5.0
 
-`benchmarks/interfaces.py` in a shortened form, on four servers on Zen 3, in three alternating runs. `1b57bd4d` has the changes below. A comparison without them on Zen 5 was too noisy for differences under 20%, and showed none above.
+`benchmarks/interfaces.py` in a shortened form, on four servers on Zen 3, in three alternating runs. `1b57bd4d` has the changes below. A comparison without them on Zen 5 was too noisy for small differences.
 
 | | 0.4.0 | `1b57bd4d` |
 |---|---|---|
@@ -21,7 +21,7 @@ At 400 servers and peak load, a server of 0.4.0 took 0.54 core and 626 MB, from 
 | `/v1/status`, median ms | 0.7, 1.0, 1.1 | 1.4, 1.7, 1.2 |
 | Seconds from a restart until `current` | 0.52, 0.52, 0.55 | 0.47, 0.42, 0.41 |
 
-The three middle rows are slightly worse in every pair, and were not traced.
+The status [derived keys](bugs/cost-01-status-derives-keys.md), which a later commit fixes. The two rows above it are 1 to 14% worse in every pair, and were not traced.
 
 ## The disk
 

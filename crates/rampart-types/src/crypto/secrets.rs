@@ -9,6 +9,11 @@ use commonware_math::algebra::Random;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+/// A public key that is derived once for a secret and all its clones. Each status of a server compares
+/// its keys with the member's, and their derivation takes longer than the rest of that reply.
+type CachedKey<K> = Arc<OnceLock<K>>;
 
 /// The format version of key files.
 pub const SECRETS_VERSION: u32 = 1;
@@ -36,16 +41,20 @@ impl TryFrom<u32> for Version {
 /// A BLS secret key. Its encoding is a big-endian scalar in hex.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub(super) struct BlsSecretKey(pub SecretKey);
+pub(super) struct BlsSecretKey(pub SecretKey, CachedKey<BlsPublicKey>);
 
 impl BlsSecretKey {
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        SecretKey::from_bytes(bytes).ok().map(|key| Self(key, CachedKey::default()))
+    }
+
     /// Returns `None` for zero.
     pub fn from_scalar(scalar: &Scalar) -> Option<Self> {
-        SecretKey::from_bytes(&scalar.encode_fixed::<32>()).ok().map(Self)
+        Self::from_bytes(&scalar.encode_fixed::<32>())
     }
 
     pub fn derive_public_key(&self) -> BlsPublicKey {
-        bls::derive_public_key(&self.0)
+        *self.1.get_or_init(|| bls::derive_public_key(&self.0))
     }
 }
 
@@ -58,8 +67,8 @@ impl From<BlsSecretKey> for String {
 impl TryFrom<String> for BlsSecretKey {
     type Error = &'static str;
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let key = hex::decode(text).ok().and_then(|bytes| SecretKey::from_bytes(&bytes).ok());
-        key.map(Self).ok_or("expected a nonzero BLS12-381 scalar as 64 hex digits")
+        let key = hex::decode(text).ok().and_then(|bytes| Self::from_bytes(&bytes));
+        key.ok_or("expected a nonzero BLS12-381 scalar as 64 hex digits")
     }
 }
 
@@ -71,6 +80,8 @@ pub struct OperatorSecrets {
     #[serde(with = "hex")]
     identity_seed: [u8; 32],
     pub(super) certificate_key: BlsSecretKey,
+    #[serde(skip)]
+    identity_key: CachedKey<IdentityKey>,
 }
 
 impl OperatorSecrets {
@@ -80,7 +91,12 @@ impl OperatorSecrets {
         rng.fill_bytes(&mut identity_seed);
         let certificate_key =
             BlsSecretKey::from_scalar(&Scalar::random(rng)).expect("random scalars are nonzero");
-        Self { version: Version, identity_seed, certificate_key }
+        Self {
+            version: Version,
+            identity_seed,
+            certificate_key,
+            identity_key: CachedKey::default(),
+        }
     }
 
     /// Returns the RFC 8032 seed of the identity key, which also authenticates TLS links.
@@ -101,7 +117,7 @@ impl OperatorSecrets {
 
     /// Returns the public identity key.
     pub fn derive_identity_key(&self) -> IdentityKey {
-        IdentityKey(self.derive_signing_key().get_public_key())
+        *self.identity_key.get_or_init(|| IdentityKey(self.derive_signing_key().get_public_key()))
     }
 
     /// Returns the identity key as the signer of control events.
@@ -159,5 +175,29 @@ impl fmt::Debug for OperatorSecrets {
 impl fmt::Debug for ServerSecrets {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "ServerSecrets({})", self.operator.derive_identity_key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn public_keys_are_derived_once_for_all_clones_and_follow_a_replacement() {
+        let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(1);
+        let [secrets, other] = [(); 2].map(|()| OperatorSecrets::generate(&mut rng));
+        let clone = secrets.clone();
+        let (identity_key, certificate_key) =
+            (clone.derive_identity_key(), clone.derive_certificate_key());
+        assert_eq!(secrets.identity_key.get(), Some(&identity_key));
+        assert_eq!(secrets.certificate_key.1.get(), Some(&certificate_key));
+
+        let expected = bls::derive_public_key(&other.certificate_key.0);
+        let replaced = secrets.replace_certificate_key(other);
+        assert_eq!(
+            (replaced.derive_identity_key(), replaced.derive_certificate_key()),
+            (identity_key, expected)
+        );
     }
 }
