@@ -42,18 +42,29 @@ No single wait was the cause, because each of them replaces the others. The samp
 | And deferred day proofs and encoding | 2.1; 2.1; 2.1 | 1.8; 2.4 | 3.5; 2.7; 3.9, and later 3.0; 2.6; 2.8 | 0 | 4.0 to 4.7 |
 | And signatures left to others | | | 2.1; 2.2; 2.4 | 0 | 4.6 to 4.7 |
 
-With 4 crashed and a fixed 0.12 cores, one run each had 4.5 s before, 4.0 s without the deferral, and 3.7 s with it.
+The runs at 0.11 and 0.12 cores precede the rule on late vertices. With 4 crashed and a fixed 0.12 cores, one run each had 4.5 s before, 4.0 s without the deferral, and 3.7 s with it.
 
 | Change | Own gain | Cost |
 |---|---|---|
 | No extension and no wait for verification without spare voters | With wake-ups of 35 ms and no quota: 2.6 and 2.7 s against 3.2 and 2.9, and 4.0 to 4.3 rounds a second against 3.3 | Under a quota none: 3.1, 2.9 and 2.5 s against 3.0, 2.6 and 3.1. One pair at a tight quota lost, with 5.3 against 4.2 s |
 | Deferred day proofs | Above | A day that needs the deferred chain lasts twice as long, at most once in 17 days |
-| Signatures left to others | Above. Without faults at 38%: 2.1 s against 2.3 and 2.2 | With wake-ups of 35 ms and no quota, 2.8 and 3.0 s against 2.6 and 2.7, because the acknowledgements wait for a round |
+| Signatures left to others | Above. Without faults at 38%: 2.1 and 2.2 s against 2.3 and 2.2 | With wake-ups of 35 ms and no quota, 2.8 and 3.0 s against 2.6 and 2.7, because the acknowledgements wait for a round |
 | A new follower's first window | The first data arrives in one round trip, from three or more | At 23% of a voter's CPU time the download itself is too slow, and both had 9.3 to 9.6 s |
-| No requests for late vertices | Real slow servers send 0 to 9 requests a second, from 400. Not isolated on processes | A vertex that is really missing waits two rounds, on a spare voter |
+| No requests for late vertices | Real slow servers send 0 to 9 requests a second, from 400. See also the next section | A vertex that is really missing waits two rounds, on a spare voter |
 | A follower returns when the connected voters are no quorum | The 0.75 s of the recall, and its round trip | None found |
 
-25 servers that saturated five cores had 4.0 and 4.6 s without the reliance on other verifiers, and 4.8 and 4.3 s with it. It fails once there, and then stays off.
+## When all servers are short
+
+25 servers saturated five cores for 13 or 14 s. The reliance on other verifiers must fail there, once in five minutes, and that costs about 0.4 s.
+
+| Build | p99, s | Refused |
+|---|---|---|
+| Before | 4.3; 5.7 | 0.3; 2.4% |
+| Before, with link-time optimization, which the other rows lack | 2.9; 3.7 | 0; 0.1% |
+| Without that reliance | 4.0; 4.6; 4.2; 4.6 | 0 to 0.6% |
+| The same, but late vertices are requested | 5.8; 6.3 | 0.7; 0.1% |
+| The same, but day proofs and encoding are not deferred | 4.6; 6.9 | 2.0; 0.3% |
+| All changes | 4.8; 4.3; 5.0; 4.6; 5.0; 5.0 | 0 to 6.3% |
 
 ## Not adopted
 
