@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use rampart_core::consensus::Admission;
-use rampart_core::protocol::ConsensusMessage::{Batch, CheckpointShare, Recall};
+use rampart_core::protocol::ConsensusMessage::{Batch, CheckpointShare, Recall, Vertex};
 use rampart_core::protocol::Message;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
@@ -174,6 +174,20 @@ fn a_server_whose_share_every_certificate_needs_stays_a_voter() -> TestResult {
     simulation.set_cpu_shortage(build_set([0]), true);
     simulation.run_for(Duration::from_secs(10))?;
     assert_eq!(get_view(&simulation, 0).consensus.counters.follower_entry_count, 0);
+    Ok(())
+}
+
+/// The rounds and certificates continue, but each round waits for a fetch from server 1.
+#[test]
+fn followers_vote_again_when_f_servers_send_their_vertices_to_only_one_voter() -> TestResult {
+    let mut scenario = create_scenario(7);
+    scenario.consensus_config.set_round_interval(Duration::from_millis(200));
+    scenario.consensus_config.max_round_interval = Duration::from_millis(200);
+    let mut simulation = start_with_followers(scenario, 1)?;
+    let rule = LinkRule::new(build_set(5..7), build_set([0, 2, 3, 4]), LinkEffect::Drop(1.0));
+    simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Vertex(_)))));
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(find_followers(&simulation).is_empty());
     Ok(())
 }
 

@@ -9,8 +9,9 @@ use rampart_types::{Committee, ServerIndex, ServerSet};
 
 /// The limit on the slices of a round. Each doubling costs another exchange between nearby peers.
 const MAX_SLICE_COUNT: usize = 8;
-/// The fewest of `f` authors in one slice. Smaller slices cost more packets than they save the source.
-const MIN_SLICE_SIZE: usize = 8;
+/// The fewest of `f` authors in one slice. With fewer, the source needs less time for all requests than
+/// an exchange takes (`journal/sole-holder.md`).
+const MIN_SLICE_SIZE: usize = 16;
 /// The repair intervals between the requests for two slices from their source.
 const SLICE_INTERVAL_COUNT: u32 = 2;
 
@@ -38,9 +39,14 @@ impl DeferredSlices {
         let round_trip = view.peers.get_bounded_round_trip(source);
         let step = view.timing.get_repair_interval() * SLICE_INTERVAL_COUNT;
         let first_index = view.context.own_index.as_usize() + self.reference_count;
+        // A distant server would pay a long round trip for each exchange, and a quorum may need it.
+        let count_nearby_peers = || {
+            let peers = view.peers.get_reachable().iter();
+            peers.filter(|it| view.peers.get_round_trip(*it) <= step).count()
+        };
         if missing.len() <= committee.get_max_faulty() / 4 {
             slice_count = 1;
-        } else if self.reference_count + 1 >= slice_count {
+        } else if self.reference_count + 1 >= slice_count || count_nearby_peers() < slice_count {
             (slice_count, self.authors) = (1, ServerSet::EMPTY);
         } else {
             if self.reference_count == 0 {

@@ -54,17 +54,34 @@ fn no_source_is_asked_for_more_than_32_vertices_of_a_missing_round() {
 }
 
 #[test]
-fn the_only_source_of_many_parents_is_asked_for_a_slice_and_nearby_peers_for_the_others() {
+fn a_server_without_nearby_peers_asks_the_only_source_for_all_parents_at_once() {
+    let mut server = receive_child_of_hidden_parents(Duration::from_millis(300));
+    let mut polls = (0..200).map(|step| poll_slot_requests(&mut server, STEP * step));
+    assert_eq!(polls.find(|requests| !requests.is_empty()).unwrap().len(), 30);
+}
+
+/// Returns one of 100 servers, which lacks 30 parents of the vertex of server 1.
+fn receive_child_of_hidden_parents(round_trip: Duration) -> Consensus {
     let fixture = Fixture::with_size(100);
     let mut server = fixture.start_paced_server();
+    for peer in (1..100).map(ServerIndex) {
+        let event = LinkEvent::RoundTrip(round_trip);
+        server.handle_input(Timestamp::ZERO, ConsensusInput::Link { peer, event });
+    }
     let parents = fixture.sign_round(&[]);
     let child = fixture.sign_vertex(1, &parents, |_| {});
     receive_broadcasts(&mut server, Timestamp::ZERO, &[&parents[..69], &[child]].concat());
+    server
+}
+
+#[test]
+fn the_only_source_of_many_parents_is_asked_for_a_slice_and_nearby_peers_for_the_others() {
+    let mut server = receive_child_of_hidden_parents(Duration::from_millis(20));
     let mut polls = (0..200).map(|step| poll_slot_requests(&mut server, STEP * step));
     let mut poll_requests = || polls.find(|requests| !requests.is_empty()).unwrap();
     let first_requests = poll_requests();
     assert!(first_requests.iter().all(|it| it.0 == 1), "{first_requests:?}");
-    assert_eq!(first_requests.len(), 7);
+    assert_eq!(first_requests.len(), 15);
     let second_requests = poll_requests();
     assert!(second_requests.iter().all(|it| it.0 != 1), "{second_requests:?}");
     assert_eq!(second_requests.len(), 30);
