@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Quotas for accounts](account-quotas.md)
 - [Relays and links under valid floods](relay-fairness.md)
 - [Removing each wait of the proposer and the fetcher](waits.md)
+- [One holder of hidden vertices](sole-holder.md)
 - [Repair under attack](repair-under-attack.md)
 - [Repairing a few twins](few-twins.md)
 - [Resume in a new epoch](resume.md)

@@ -1,6 +1,8 @@
 # K23: `reveal-to-one` makes every round wait for a fetch from one server
 
-Partly fixed. On 400 real servers, 0.3.0 had a p99 of 3.1 s in one run, and [0.4.0 fails](../floods-at-400-servers.md#seventh-result) on other hosts. Found by the project's own benchmarks of them, which a model ran, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
+Fixed as far as it is traced; [the later work](../sole-holder.md) has the causes at 400 servers and their fixes. The rest of this file describes the earlier fix.
+
+On 400 real servers, 0.3.0 had a p99 of 3.1 s in one run, and [0.4.0 fails](../floods-at-400-servers.md#seventh-result) on other hosts. Found by the project's own benchmarks of them, which a model ran, with a p99 of 14.7 and 17.8 s, and reduced to four processes by an independent test of stalls, by a model.
 
 **Cause.** The victim has a quorum with the hidden vertices before its peers have fetched the previous ones. Its wait for the honest vertices ended an interval after the last arrival, and the fetch takes longer.
 So it referenced the next hidden round, and the cycle sustained itself. [The redesign's journal](../wide-area-redesign.md#the-second-series) lists the suspects for the regression, which was not bisected.
@@ -25,8 +27,8 @@ At 31 servers both conditions of the wait matter: without the one on hidden chai
 
 **Tests.** `withheld_vertices::commits_continue_while_liars_reveal_…`, and the two tests of a sole holder and a hidden chain in `parent_selection`.
 
-**What remains.** Five of the 20 seeds exceed 5 s, so `withheld_vertices::commits_take_under_5_seconds_while_liars_reveal_…` is expected to fail. The cause is not isolated.
-So is `distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, the case of four servers.
+**What remains.** Five of the 20 seeds exceed 5 s, so `withheld_vertices::commits_take_under_5_seconds_while_liars_reveal_…` is expected to fail. It still is, for seed 1 alone, which takes 10 s without any hidden vertex too.
+`distance::no_round_needs_a_fetch_while_a_liar_reveals_its_vertices_to_one_server`, the case of four servers, now passes.
 
 **Failed attempts.** `56c5e08` waited before a long hidden chain, without announcements. It did not end the cycle, caused [stalls/03](stalls-03-crash-beside-distant-server.md), and is removed.
 A first version of this fix counted the vertices of all authors as a hidden chain. Nobody announces ordinary vertices, so a server that was merely behind waited too, which `fills_no_round_below_the_signing_floor_of_a_late_recovery` showed.

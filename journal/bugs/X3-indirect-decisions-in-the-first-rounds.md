@@ -15,3 +15,5 @@ Open, and within the promise of 5 s. Found by a model's reading of the commits s
 | In the first 16 rounds, a proposal waits up to two more intervals for missing vertices | 0 of 6 | 1.7 to 2.2 s |
 
 The wait passes the test, but each run's p99 is higher with it than with the late slot. Without a change, an attack from round 25 on causes no indirect decision in those seeds.
+
+The changes for [one holder](../sole-holder.md) made seeds 3 and 87 pass by chance, while 114000001 and 114000002 still failed. The test now also runs 114000001.
