@@ -44,3 +44,11 @@ The p99 belongs to the onset, which U7 does not shorten: a queue overflows only 
 
 - A scaled model with a packet limit had a p99 of 7 s, which fell to 5.5 s without the liars' forwards. Its writes of 6 KB caused that delay, and 400 real servers refuse those forwards anyway.
 - The model of 400 servers under this flood had not finished 9 s after 25 minutes and 13 GB.
+
+## Beside a very slow server
+
+Rounds lengthen while most honest batches are late. Under a flood, closed windows then left few honest batches, and the interval alternated between 200 and 400 ms although the slow server lagged by seconds.
+It now stays long until at most `f` batches of a round are late. Eight modelled seeds of the test for K24 refuse 7.9% instead of 10.3%, and their mean p99 is 6.8 s instead of 7.3.
+The p99 beside `batch-for-quorum,delay-acks` with a flood rose by 0 to 0.26 s in four seeds. Using each peer's last batch as the signal gained nothing.
+
+That test had bounded the refusals of one seed at 10%, while seeds range from 2 to 23%. It now bounds the total of eight seeds at 10%, and the p99 of each.

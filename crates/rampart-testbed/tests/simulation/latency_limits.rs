@@ -9,6 +9,7 @@ use crate::support::*;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
 use rampart_types::Parameters;
+use rayon::prelude::*;
 use std::time::Duration;
 
 /// The batch sizes of 400 servers at the peak load.
@@ -142,7 +143,15 @@ fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
          --onset-round 20 --behaviour flood-within-rules"
     );
     let [control, issue] = [8, 4].map(|percent| format!("--slow-server-cpu-percent {percent}"));
-    assert_known_latency("K24", &arguments, &control, &issue, RegressionBounds::new(12, 10));
+    assert_latency(&format!("{arguments} {control}"), 0);
+    // Single seeds refuse 2 to 23%, and any change of timing reorders them.
+    let run_seed = |seed| run_model(&format!("{arguments} {issue} --seed {seed}"));
+    let reports: Vec<_> = (0..8).into_par_iter().map(run_seed).collect();
+    let refused_count: u64 = reports.iter().map(|it| it.refused_count).sum();
+    let admitted_count: u64 = reports.iter().map(|it| it.admitted_count as u64).sum();
+    assert!(10 * refused_count <= admitted_count + refused_count, "{refused_count} are refused");
+    let p99 = reports.iter().map(|it| it.quantiles[1]).max().unwrap();
+    assert_known_delay("K24", p99, MAX_LATENCY, 12);
 }
 
 /// If the acknowledgement window waits for a quorum, and so for the slowest server, 10 to 14% are refused.

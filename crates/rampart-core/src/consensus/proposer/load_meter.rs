@@ -100,7 +100,9 @@ impl LoadMeter {
         let late_count = late_authors.len();
         // If most honest batches are late, an honest server that their quorum needs lags. Its cost for
         // each round may exceed the interval, and its backlog would then grow without bound.
-        self.is_backlogged = is_honest_majority(committee, late_count, authors.len());
+        // Closed windows then leave few honest batches, so that state lasts while any of them is late.
+        self.is_backlogged = is_honest_majority(committee, late_count, authors.len())
+            || self.is_backlogged && late_count > committee.get_max_faulty();
         for author in authors.iter() {
             self.last_batches[author.as_usize()] = (batch_round, late_authors.contains(author));
         }
