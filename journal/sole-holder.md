@@ -25,7 +25,7 @@ The failed real runs had no such trace, so that followers caused them is an infe
 | The same | 31, two followers, 6 s after the onset, two seeds | 3.2, 2.5 s | 1.4, 1.4 s |
 | The first three | 61, two servers 200 ms further away, six seeds | 3.4 to 4.9 s, mean 3.9 | 3.4 to 4.4 s, mean 3.7 |
 | The parent with its child | Measured: four processes, a round trip of 600 ms to the holder. Only this change applies at that size; the other build was `993d8498` | 6.9, 6.2, 6.6 s; rounds of 625 ms | 3.5, 4.4, 3.6 s; 303 to 308 ms. A crash has 2.7 s and 312 ms |
-| Six slices | 160 servers, one seed; the same with a holder 100 ms further away | 2.36 s; 3.41 s | 2.18 s; 2.94 s |
+| Six slices | 160 servers, one seed; the same with a holder 100 ms further away | 2.36 s; 3.41 s | 2.18 s; 2.94 s. The final build, with three: 2.10 s; 2.81 s |
 
 Eight other attacks on 61 servers, with three seeds each, showed no consistent change. `withhold-in-turn` on 31 servers rose from a mean p99 of 2.0 s to 2.2 s in eight seeds.
 On 400 real servers beside very slow hosts, an earlier form of these changes had a p99 of 5.3 s in one run. The holder referenced one hidden round. The slow rounds after it waited for the slow hosts' own vertices.
