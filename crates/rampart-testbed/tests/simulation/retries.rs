@@ -37,3 +37,16 @@ fn rounds_of_700_ms_cause_no_refusal_and_few_duplicates() {
         assert_refused_percent(&report, 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue retry-01")]
+fn the_backlog_of_3_seconds_drains_in_rounds_of_700_ms_without_a_refusal() {
+    let mut refused_count = 0;
+    for seed in 0..4 {
+        let fault = "--stall-ms 3000 --vertex-delay-ms 520";
+        let report = run_model(&format!("{CRASH_ARGUMENTS} {fault} --seed {seed}"));
+        assert_refused_percent(&report, 5);
+        refused_count += report.refused_count;
+    }
+    assert!(refused_count == 0, "known issue retry-01: {refused_count} events were refused");
+}
