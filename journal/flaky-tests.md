@@ -39,6 +39,29 @@ kernel sends `SIGHUP`. That seemed wrong at first, because the test itself had s
 only the stopped member got the signal, also with two `sleep` processes. Such a parent reproduced the failure twice in
 two attempts, and 142 runs in a session of their own passed. A failed test now prints the exit status of each server.
 
+## Expected failures that depended on one seed
+
+Four tests in `latency_limits.rs` bounded an overload in the model with seed 0 alone. Unrelated changes of timing flipped three of them, and `993d8498` itself breaks the same bounds with other seeds.
+They now pool the seeds 0 to 7, with the same workloads and controls. Each bound is at most 1.25 times the pooled value of `993d8498`.
+
+| Issue | Build | Refused by seed, % | Pooled | p99 by seed, s | Mean |
+|---|---|---|---|---|---|
+| K24 | `993d8498` | 5.8 10.3 6.6 19.1 2.4 22.9 5.6 1.8 | 9.3 | 8.5 7.0 7.3 8.0 6.0 7.2 7.6 6.7 | 7.3 |
+| | `754615b1` | 17.0 4.1 13.2 17.1 4.0 17.1 4.8 6.0 | 10.4 | 6.8 7.4 6.4 8.2 7.6 7.1 7.3 7.4 | 7.3 |
+| K25 | `993d8498` | 15.5 38.1 17.7 36.4 7.7 32.0 25.7 37.3 | 26.3 | 6.7 5.6 7.8 6.2 6.4 7.4 7.4 7.3 | 6.9 |
+| | `754615b1` | 25.9 37.5 25.2 29.5 12.4 22.1 30.2 50.6 | 29.2 | 6.1 6.5 6.0 6.8 5.6 6.5 9.0 6.3 | 6.6 |
+| K30 | `993d8498` | 14.4 9.1 2.7 8.4 27.1 0.0 18.3 31.4 | 14.0 | 7.2 6.4 7.7 6.5 10.8 5.8 9.5 7.1 | 7.6 |
+| | `754615b1` | 4.1 14.2 3.5 10.0 20.3 1.2 19.0 31.4 | 13.0 | 6.3 10.1 7.3 7.1 5.8 7.4 9.3 8.4 | 7.7 |
+
+| Issue | Old bounds, of seed 0 | New bounds, pooled |
+|---|---|---|
+| K24 | 10%; 12 s | 10%; 9 s |
+| K25 | 25%; 8 s | 32%; 8 s |
+| K30, two tests | 22%; 11 s | 17%; 9 s |
+
+The bound on the refusals of K25 is a higher number than before, because seed 0 was a good one. At `754615b1`, K24 and K25 refused about a tenth more than at `993d8498`, which is within the error of eight seeds.
+That error is about 2.5 points for K24, so its bound can still flip.
+
 ## What remains
 
 Pauses of up to 2 s broke `nearby_peers_get_a_vertex` in 4 of 60 runs. A vertex waits at most 750 ms for its batch there.

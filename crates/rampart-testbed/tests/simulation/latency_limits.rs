@@ -2,7 +2,7 @@
 //!
 //! Most were measured on 400 or 1,000 servers. These tests show their mechanisms in a small
 //! committee with scaled resources, each after a control that passes. The bounds against a
-//! regression are about 1.5 times the simulated values.
+//! regression are about 1.5 times the simulated values, or at most 1.25 times those of pooled seeds.
 
 use crate::bandwidth::{MAX_LATENCY, assert_refused_percent, run_model};
 use crate::support::*;
@@ -10,13 +10,17 @@ use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{LinkEffect, LinkRule, ROUND_INTERVAL};
 use rampart_types::Parameters;
 use rayon::prelude::*;
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 /// The batch sizes of 400 servers at the peak load.
 const PEAK_ARGUMENTS: &str =
     "--servers 31 --uplink-mbit 15 --rate 2250 --burst-factor 2 --seconds 8";
 
-const THOUSAND_SERVER_RESOURCES: &str = "--uplink-mbit 6 --rate 930 --machine-packet-rate 800";
+static THOUSAND_SERVER_REPORT: LazyLock<PooledReport> = LazyLock::new(|| {
+    PooledReport::run_seeds(
+        "--servers 31 --seconds 8 --uplink-mbit 6 --rate 930 --machine-packet-rate 800",
+    )
+});
 
 /// The results beyond which an expected failure is a regression.
 struct RegressionBounds {
@@ -55,6 +59,36 @@ fn assert_known_latency(
     assert_latency(&format!("{arguments} {control_arguments}"), bounds.control_refused_percent);
     let p99 = measure_p99(&format!("{arguments} {issue_arguments}"), bounds.refused_percent);
     assert_known_delay(issue_id, p99, MAX_LATENCY, bounds.p99_seconds);
+}
+
+/// The results of the seeds 0 to 7. In an overload, one seed's refusals vary tenfold with any change of timing.
+#[derive(Debug)]
+struct PooledReport {
+    refused_percent: f64,
+    mean_p99: Duration,
+}
+
+impl PooledReport {
+    fn run_seeds(arguments: &str) -> Self {
+        let run_seed = |seed| run_model(&format!("{arguments} --seed {seed}"));
+        let reports: Vec<_> = (0..8).into_par_iter().map(run_seed).collect();
+        let refused_count: u64 = reports.iter().map(|it| it.refused_count).sum();
+        let admitted_count: u64 = reports.iter().map(|it| it.admitted_count as u64).sum();
+        Self {
+            refused_percent: 100.0 * refused_count as f64 / (admitted_count + refused_count) as f64,
+            mean_p99: reports.iter().map(|it| it.quantiles[1]).sum::<Duration>()
+                / reports.len() as u32,
+        }
+    }
+
+    /// Asserts `bounds`, and then a mean p99 under 5 s.
+    fn assert_known_latency(&self, issue_id: &str, bounds: RegressionBounds) {
+        assert!(
+            self.refused_percent <= bounds.refused_percent as f64,
+            "regression of {issue_id}: {self:?}"
+        );
+        assert_known_delay(issue_id, self.mean_p99, MAX_LATENCY, bounds.p99_seconds);
+    }
 }
 
 /// Asserts a p99 under 5 s for each of `seeds`: first with crashed servers and no refusal, and then
@@ -144,14 +178,8 @@ fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
     );
     let [control, issue] = [8, 4].map(|percent| format!("--slow-server-cpu-percent {percent}"));
     assert_latency(&format!("{arguments} {control}"), 0);
-    // Single seeds refuse 2 to 23%, and any change of timing reorders them.
-    let run_seed = |seed| run_model(&format!("{arguments} {issue} --seed {seed}"));
-    let reports: Vec<_> = (0..8).into_par_iter().map(run_seed).collect();
-    let refused_count: u64 = reports.iter().map(|it| it.refused_count).sum();
-    let admitted_count: u64 = reports.iter().map(|it| it.admitted_count as u64).sum();
-    assert!(10 * refused_count <= admitted_count + refused_count, "{refused_count} are refused");
-    let p99 = reports.iter().map(|it| it.quantiles[1]).max().unwrap();
-    assert_known_delay("K24", p99, MAX_LATENCY, 12);
+    PooledReport::run_seeds(&format!("{arguments} {issue}"))
+        .assert_known_latency("K24", RegressionBounds::new(9, 10));
 }
 
 /// If the acknowledgement window waits for a quorum, and so for the slowest server, 10 to 14% are refused.
@@ -178,11 +206,10 @@ fn rounds_slow_down_for_slow_servers_whose_acknowledgements_every_batch_needs() 
 #[test]
 #[should_panic(expected = "known issue K25")]
 fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
-    assert_attack_latency(
-        "K25",
-        "wide-vertices,no-acks,drop-retries",
-        RegressionBounds::new(8, 25),
-    );
+    let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
+    assert_latency(&format!("{arguments} --crashed-percent 33"), 0);
+    PooledReport::run_seeds(&format!("{arguments} --behaviour wide-vertices,no-acks,drop-retries"))
+        .assert_known_latency("K25", RegressionBounds::new(8, 32));
 }
 
 #[test]
@@ -274,20 +301,17 @@ fn maximal_bursts_on_all_servers_commit_in_5_seconds() {
 #[test]
 #[should_panic(expected = "known issue K30")]
 fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers() {
-    assert_known_latency(
-        "K30",
-        "--servers 31 --seconds 8",
-        "--uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
-        THOUSAND_SERVER_RESOURCES,
-        RegressionBounds::new(11, 22),
+    assert_latency(
+        "--servers 31 --seconds 8 --uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
+        0,
     );
+    THOUSAND_SERVER_REPORT.assert_known_latency("K30", RegressionBounds::new(9, 17));
 }
 
 #[test]
 #[should_panic(expected = "known issue K30")]
 fn at_most_6_percent_are_refused_with_the_resources_for_each_peer_of_1000_servers() {
-    let report = run_model(&format!("--servers 31 --seconds 8 {THOUSAND_SERVER_RESOURCES}"));
-    assert_refused_percent(&report, 22);
-    let offered_count = report.admitted_count as u64 + report.refused_count;
-    assert!(100 * report.refused_count <= 6 * offered_count, "known issue K30: {report:?}");
+    let report = &*THOUSAND_SERVER_REPORT;
+    assert!(report.refused_percent <= 17.0, "regression of K30: {report:?}");
+    assert!(report.refused_percent <= 6.0, "known issue K30: {report:?}");
 }
