@@ -66,6 +66,7 @@ fn assert_known_latency(
 struct PooledReport {
     refused_percent: f64,
     mean_p99: Duration,
+    max_p99: Duration,
 }
 
 impl PooledReport {
@@ -76,13 +77,15 @@ impl PooledReport {
         let admitted_count: u64 = reports.iter().map(|it| it.admitted_count as u64).sum();
         Self {
             refused_percent: 100.0 * refused_count as f64 / (admitted_count + refused_count) as f64,
+            max_p99: reports.iter().map(|it| it.quantiles[1]).max().unwrap(),
             mean_p99: reports.iter().map(|it| it.quantiles[1]).sum::<Duration>()
                 / reports.len() as u32,
         }
     }
 
-    /// Asserts `bounds`, and then a mean p99 under 5 s.
-    fn assert_known_latency(&self, issue_id: &str, bounds: RegressionBounds) {
+    /// Asserts `bounds` for the pool and `max_p99_seconds` for each seed, and then a mean p99 under 5 s.
+    fn assert_known_latency(&self, issue_id: &str, bounds: RegressionBounds, max_p99_seconds: u64) {
+        assert!(self.max_p99.as_secs() < max_p99_seconds, "regression of {issue_id}: {self:?}");
         assert!(
             self.refused_percent <= bounds.refused_percent as f64,
             "regression of {issue_id}: {self:?}"
@@ -178,8 +181,11 @@ fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
     );
     let [control, issue] = [8, 4].map(|percent| format!("--slow-server-cpu-percent {percent}"));
     assert_latency(&format!("{arguments} {control}"), 0);
-    PooledReport::run_seeds(&format!("{arguments} {issue}"))
-        .assert_known_latency("K24", RegressionBounds::new(9, 10));
+    PooledReport::run_seeds(&format!("{arguments} {issue}")).assert_known_latency(
+        "K24",
+        RegressionBounds::new(9, 10),
+        12,
+    );
 }
 
 /// If the acknowledgement window waits for a quorum, and so for the slowest server, 10 to 14% are refused.
@@ -209,7 +215,7 @@ fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
     let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
     assert_latency(&format!("{arguments} --crashed-percent 33"), 0);
     PooledReport::run_seeds(&format!("{arguments} --behaviour wide-vertices,no-acks,drop-retries"))
-        .assert_known_latency("K25", RegressionBounds::new(8, 32));
+        .assert_known_latency("K25", RegressionBounds::new(8, 32), 10);
 }
 
 #[test]
@@ -305,7 +311,7 @@ fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers
         "--servers 31 --seconds 8 --uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
         0,
     );
-    THOUSAND_SERVER_REPORT.assert_known_latency("K30", RegressionBounds::new(9, 17));
+    THOUSAND_SERVER_REPORT.assert_known_latency("K30", RegressionBounds::new(9, 17), 11);
 }
 
 #[test]
