@@ -142,14 +142,8 @@ impl LyingLedger {
 
     fn build_repeated_messages(&self) -> Envelope {
         let mut messages = Vec::new();
-        let whole_log = PositionRange { first: Position(1), last: Position(u64::MAX) };
-        if self.plan.is_flooding() && self.plan.has_behaviour(Behaviour::RequestLargeBatches) {
-            // Three of four periods keep the share full, and the overflows below the limit of U7.
-            let is_due =
-                !(self.repeat_at.div_duration_f64(REPEAT_INTERVAL) as u64).is_multiple_of(4);
-            messages
-                .extend(is_due.then_some(LedgerMessage::Request(DataRequest::Entries(whole_log))));
-        } else if self.plan.is_flooding() {
+        if self.plan.is_flooding() {
+            let whole_log = PositionRange { first: Position(1), last: Position(u64::MAX) };
             let requests =
                 [DataRequest::Head, DataRequest::Entries(whole_log), DataRequest::DayProof(Day(0))];
             messages.extend(requests.map(LedgerMessage::Request));

@@ -147,8 +147,8 @@ impl Availability {
     }
 
     /// Returns until when the next proposal waits for the verification of earlier payloads (V4).
-    pub fn get_backlog_deadline(&self) -> Timestamp {
-        self.pool.get_backlog_deadline()
+    pub fn get_backlog_deadline(&self, view: &View) -> Timestamp {
+        self.pool.get_backlog_deadline(view)
     }
 
     /// Returns when [`Self::review_batches`] or [`Self::start_jobs`] has work without an input.

@@ -63,7 +63,6 @@ pub struct VerificationPool {
     backlog: Backlog,
     /// Whether the backlog had payloads from before the previous proposal too, at `proposed_at`.
     is_backlog_old: bool,
-    max_round_interval: Duration,
 }
 
 impl VerificationPool {
@@ -85,7 +84,6 @@ impl VerificationPool {
             proposed_at: Timestamp::ZERO,
             backlog: Backlog::default(),
             is_backlog_old: false,
-            max_round_interval: config.max_round_interval,
         }
     }
 
@@ -153,10 +151,10 @@ impl VerificationPool {
 
     /// Returns until when the next proposal waits for payloads that arrived before the last one.
     /// Rounds would otherwise take the CPU time that those payloads need.
-    pub fn get_backlog_deadline(&self) -> Timestamp {
+    pub fn get_backlog_deadline(&self, view: &View) -> Timestamp {
         match self.backlog == Backlog::default() {
             true => Timestamp::ZERO,
-            false => self.proposed_at + self.max_round_interval,
+            false => self.proposed_at + view.timing.get_max_round_interval(),
         }
     }
 

@@ -32,6 +32,9 @@ const MAX_DISTANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONFIGURED_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The longest pacing interval while commits are delayed. The bounds on attacks are measured with it.
 const MAX_DELAYED_INTERVAL: Duration = Duration::from_millis(200);
+/// The limit on a round that own waits lengthen while every quorum needs all voters. Much shorter rounds
+/// would take the CPU time of the events, and cause requests for batches that are only queued.
+const MAX_INTERVAL_WITHOUT_SPARE_VOTERS: Duration = Duration::from_millis(200);
 /// A round lasts at least this many times as long as the consensus thread waits for a core in it.
 const CPU_WAIT_FACTOR: u32 = 4;
 
@@ -136,12 +139,17 @@ impl Timing {
     }
 
     /// Returns the shortest round under load that this server's CPU time allows, from
-    /// `round_interval` to `max_round_interval`. The extension keeps slow servers from falling
-    /// behind, which none can while every round waits for them.
+    /// `round_interval` to [`Self::get_max_round_interval`].
     pub fn get_round_interval(&self) -> Duration {
+        self.config.round_interval.max(self.cpu_interval.min(self.get_max_round_interval()))
+    }
+
+    /// Returns the limit to which this server's own waits lengthen a round. They keep slow servers from
+    /// falling behind, which none can while every round waits for them.
+    pub fn get_max_round_interval(&self) -> Duration {
         match self.has_spare_voters {
-            true => self.config.round_interval.max(self.cpu_interval),
-            false => self.config.round_interval,
+            true => self.config.max_round_interval,
+            false => self.config.max_round_interval.min(MAX_INTERVAL_WITHOUT_SPARE_VOTERS),
         }
     }
 
@@ -150,7 +158,7 @@ impl Timing {
     pub fn get_straggler_timeout(&self) -> Duration {
         let extension = self.get_round_interval() - self.config.round_interval;
         (extension * 2)
-            .min(self.config.max_round_interval.saturating_sub(self.get_pacing_interval()))
+            .min(self.get_max_round_interval().saturating_sub(self.get_pacing_interval()))
     }
 
     /// Selects the pacing interval from `now` on.
@@ -336,6 +344,17 @@ mod tests {
         let mut timing = Timing::new(config, Timestamp::ZERO);
         let intervals = [40, 75, 5000, 40].map(|wait_ms| settle_interval_ms(&mut timing, wait_ms));
         assert_eq!(intervals, [200, 300, 400, 200]);
+    }
+
+    #[test]
+    fn without_spare_voters_the_interval_follows_the_cpu_wait_only_up_to_200_ms() {
+        let intervals = [4, 400].map(|server_count| {
+            let config = ConsensusConfig::for_committee(Committee::new(server_count).unwrap());
+            let mut timing = Timing::new(config, Timestamp::ZERO);
+            timing.set_spare_voters(false);
+            [10, 75].map(|wait_ms| settle_interval_ms(&mut timing, wait_ms))
+        });
+        assert_eq!(intervals, [[40, 200], [200, 200]]);
     }
 
     #[test]

@@ -80,11 +80,7 @@ impl Consensus {
         if !self.may_propose() || self.effects.is_writing() {
             return ProposalWait::Input;
         }
-        // Without spare voters the peers cannot get ahead, so they would all wait too.
-        let backlog_deadline = match self.view.timing.has_spare_voters() {
-            true => self.batches.get_backlog_deadline(),
-            false => Timestamp::ZERO,
-        };
+        let backlog_deadline = self.batches.get_backlog_deadline(&self.view);
         let signing_floor = self.recovery.get_signing_floor();
         let paused_peers = self.batch_pauses.get_paused_peers() | self.view.followers;
         let parents = match self.proposer.select_parents(

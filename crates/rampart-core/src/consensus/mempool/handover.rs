@@ -8,7 +8,9 @@ impl Mempool {
     /// The windows start again, because no acknowledgement or commit will complete those batches.
     pub fn abandon_batches(&mut self, view: &View) {
         self.relayed_bytes -= self.relayed.drain(..).map(|events| events.len()).sum::<usize>();
-        let to_queued = |event| QueuedEvent::new(event, view.now);
+        // The events must not wait for the batches that are dropped here.
+        let to_queued =
+            |event| QueuedEvent { has_timed_out: true, ..QueuedEvent::new(event, view.now) };
         let events = std::mem::take(&mut self.own_batches).into_uncopied_events();
         self.queues[Attempt::Retry as usize].insert_all(events.map(to_queued));
         self.controller.reset_windows(view);

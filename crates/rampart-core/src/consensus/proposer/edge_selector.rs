@@ -140,14 +140,17 @@ impl EdgeSelector {
 
     /// Returns whether the vertices of `round` that are held only for a parent complete its quorum, and
     /// are so many that the `expected` ones cannot replace them. An edge from over `f` servers to a slow
-    /// author's vertex causes that, if the author is avoided just afterwards.
+    /// author's vertex causes that, if the author is avoided just afterwards. Beside an excluded author
+    /// the result is `false`, because the wait lets proofs and further versions arrive.
     pub fn needs_held_parent(&self, view: &View, round: Round, expected: ServerSet) -> bool {
         let (eligible, quorum) =
             (self.get_eligible(view, round), view.get_committee().get_quorum());
         let vertices = view.dag.get_referenced_round(round);
         let held = view.dag.get_authors(round) - eligible - self.avoided;
         let child_count = held.iter().filter(|it| !is_costly(view, vertices, *it)).count();
-        eligible.len() + expected.len() < quorum && eligible.len() + child_count >= quorum
+        view.get_excluded().is_empty()
+            && eligible.len() + expected.len() < quorum
+            && eligible.len() + child_count >= quorum
     }
 
     /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the

@@ -586,15 +586,18 @@ fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
     let mut harness = Harness::new(|config| config.max_round_interval = Duration::from_secs(1));
     let round = harness.propose_batch(0, 0);
     let Consensus { view, effects, batches, .. } = &mut harness.server;
-    assert_eq!(batches.get_backlog_deadline(), Timestamp::ZERO);
+    assert_eq!(batches.get_backlog_deadline(&harness.server.view), Timestamp::ZERO);
 
     batches.add_own_batch(view, effects, round, None);
     harness.advance_time(1);
-    assert_eq!(harness.server.batches.get_backlog_deadline(), Duration::from_secs(1));
+    assert_eq!(
+        harness.server.batches.get_backlog_deadline(&harness.server.view),
+        Duration::from_secs(1)
+    );
 
     harness.propose_batch(1, 0);
     assert_eq!(harness.run_jobs(), 1);
-    assert_eq!(harness.server.batches.get_backlog_deadline(), Timestamp::ZERO);
+    assert_eq!(harness.server.batches.get_backlog_deadline(&harness.server.view), Timestamp::ZERO);
 }
 
 #[test]
