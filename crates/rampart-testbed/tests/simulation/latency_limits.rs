@@ -65,6 +65,7 @@ fn assert_known_latency(
 #[derive(Debug)]
 struct PooledReport {
     refused_percent: f64,
+    max_refused_percent: f64,
     mean_p99: Duration,
     max_p99: Duration,
 }
@@ -75,19 +76,31 @@ impl PooledReport {
         let reports: Vec<_> = (0..8).into_par_iter().map(run_seed).collect();
         let refused_count: u64 = reports.iter().map(|it| it.refused_count).sum();
         let admitted_count: u64 = reports.iter().map(|it| it.admitted_count as u64).sum();
+        let to_percent = |refused_count: u64, admitted_count: u64| {
+            100.0 * refused_count as f64 / (admitted_count + refused_count) as f64
+        };
+        let percents =
+            reports.iter().map(|it| to_percent(it.refused_count, it.admitted_count as u64));
         Self {
-            refused_percent: 100.0 * refused_count as f64 / (admitted_count + refused_count) as f64,
+            refused_percent: to_percent(refused_count, admitted_count),
+            max_refused_percent: percents.fold(0.0, f64::max),
             max_p99: reports.iter().map(|it| it.quantiles[1]).max().unwrap(),
             mean_p99: reports.iter().map(|it| it.quantiles[1]).sum::<Duration>()
                 / reports.len() as u32,
         }
     }
 
-    /// Asserts `bounds` for the pool and `max_p99_seconds` for each seed, and then a mean p99 under 5 s.
-    fn assert_known_latency(&self, issue_id: &str, bounds: RegressionBounds, max_p99_seconds: u64) {
-        assert!(self.max_p99.as_secs() < max_p99_seconds, "regression of {issue_id}: {self:?}");
+    /// Asserts `bounds` for the pool and `seed_bounds` for each seed, and then a mean p99 under 5 s.
+    fn assert_known_latency(
+        &self,
+        issue_id: &str,
+        bounds: RegressionBounds,
+        seed_bounds: RegressionBounds,
+    ) {
         assert!(
-            self.refused_percent <= bounds.refused_percent as f64,
+            self.refused_percent <= bounds.refused_percent as f64
+                && self.max_refused_percent <= seed_bounds.refused_percent as f64
+                && self.max_p99.as_secs() < seed_bounds.p99_seconds,
             "regression of {issue_id}: {self:?}"
         );
         assert_known_delay(issue_id, self.mean_p99, MAX_LATENCY, bounds.p99_seconds);
@@ -184,7 +197,7 @@ fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
     PooledReport::run_seeds(&format!("{arguments} {issue}")).assert_known_latency(
         "K24",
         RegressionBounds::new(9, 10),
-        12,
+        RegressionBounds::new(12, 28),
     );
 }
 
@@ -215,7 +228,7 @@ fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
     let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
     assert_latency(&format!("{arguments} --crashed-percent 33"), 0);
     PooledReport::run_seeds(&format!("{arguments} --behaviour wide-vertices,no-acks,drop-retries"))
-        .assert_known_latency("K25", RegressionBounds::new(8, 32), 10);
+        .assert_known_latency("K25", RegressionBounds::new(8, 29), RegressionBounds::new(10, 45));
 }
 
 #[test]
@@ -311,7 +324,11 @@ fn commits_take_under_5_seconds_with_the_resources_for_each_peer_of_1000_servers
         "--servers 31 --seconds 8 --uplink-mbit 15 --rate 2250 --machine-packet-rate 2000",
         0,
     );
-    THOUSAND_SERVER_REPORT.assert_known_latency("K30", RegressionBounds::new(9, 17), 11);
+    THOUSAND_SERVER_REPORT.assert_known_latency(
+        "K30",
+        RegressionBounds::new(9, 17),
+        RegressionBounds::new(11, 40),
+    );
 }
 
 #[test]
