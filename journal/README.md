@@ -89,7 +89,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [The code against its libraries](library-review.md)
 - [The control state is bounded by members, and restored from two unverified copies](control-state.md)
 - [The cost of a request at a public server](public-server.md)
-- [The flood bounds at 400 servers](floods-at-400-servers.md)
+- [The flood bounds at 400 servers](floods-at-400-servers.md), and [what floods cost there](request-floods.md)
+- [Where the time goes at full size](time-at-full-size.md)
+- [Reno only for lossy connections](congestion-control.md)
+- [The speed of the clients beside frozen servers and on slow links](client-speed.md)
 - [Shards reach their store through data/, and an export is one object a segment](stores.md)
 - [The default draw has every feature, and weakened tests are restored](seeds-and-fuzzing.md)
 - [The founding ceremony](founding-ceremony.md)

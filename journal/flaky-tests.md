@@ -53,11 +53,11 @@ They now pool the seeds 0 to 7, with the same workloads and controls. Each bound
 | K30 | `993d8498` | 14.4 9.1 2.7 8.4 27.1 0.0 18.3 31.4 | 14.0 | 7.2 6.4 7.7 6.5 10.8 5.8 9.5 7.1 | 7.6 |
 | | `754615b1` | 4.1 14.2 3.5 10.0 20.3 1.2 19.0 31.4 | 13.0 | 6.3 10.1 7.3 7.1 5.8 7.4 9.3 8.4 | 7.7 |
 
-| Issue | Old bounds, of seed 0 | New bounds: refused; mean p99; each seed's p99 |
+| Issue | Old bounds, of seed 0 | New bounds: refused; mean p99; each seed |
 |---|---|---|
-| K24 | 10%; 12 s | 10%; 9 s; 12 s |
-| K25 | 25%; 8 s | 32%; 8 s; 10 s |
-| K30, two tests | 22%; 11 s | 17%; 9 s; 11 s |
+| K24 | 10%; 12 s | 10%; 9 s; 28% and 12 s |
+| K25 | 25%; 8 s | 29%; 8 s; 45% and 10 s |
+| K30, two tests | 22%; 11 s | 17%; 9 s; 40% and 11 s |
 
 The bound on the refusals of K25 is a higher number than before, because seed 0 was a good one. At `754615b1`, K24 and K25 refused about a tenth more than at `993d8498`, which is within the error of eight seeds.
 That error is about 2.5 points for K24, so its bound can still flip.

@@ -82,3 +82,9 @@ The runs at 0.11 and 0.12 cores precede the rule on late vertices. With 4 crashe
 ## Open
 
 A recalled follower still fetches up to `gc_depth` rounds. One of 400 real servers fetched 10,191 vertices, and the rounds paused for 2.1 s. Only a follower that keeps the DAG could avoid that, and it would save little.
+
+## A regression: rounds without any wait
+
+Without spare voters, the first version dropped V4's extension altogether. With rounds of 1 ms on four servers of a busy machine, rounds then took the events' CPU time, and batches were requested while they were only queued.
+`paused-relays` refused events in 6 of 7 runs, and the start build in none of 7. Switching off one change at a time found this one. The extension and the wait for verification now apply up to 200 ms without spare voters,
+which changes nothing at 400 servers. Eight concurrent runs then refused nothing. Test: `without_spare_voters_the_interval_follows_the_cpu_wait_only_up_to_200_ms`.

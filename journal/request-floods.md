@@ -19,7 +19,7 @@ A peer whose requests keep overflowing its queue gets an eighth of its share of 
 One of 300 simulated seeds marked an honest server, for 2.5 s, in a run with held links.
 
 **This is no bound on a careful flooder.** One that paces its requests and withholds its acknowledgements looks like an honest server that lacks `f` authors' batches, and a holder
-must grant that server about the author rate. `request-large-batches` therefore paces its requests for entries, so that the tests keep that case.
+must grant that server about the author rate. A version of `request-large-batches` with such pacing (`754615b1`) showed that. It was undone because it changed the workload of two existing tests, so no test has that case.
 
 Modelled with three seeds: `--servers 70 --uplink-mbit 35 --rate 5250 --burst-factor 2 --round-interval-ms 200 --max-round-interval-ms 400 --poll-delay-ms 12 --seconds 12 --cpu-percent 33 --machine-packet-rate 4550 --loss-percent 0.3 --behaviour flood-within-rules --onset-round 34`,
 with the writes of 35 KB that 200 Mbit/s have.

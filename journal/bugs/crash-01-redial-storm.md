@@ -11,7 +11,8 @@ beside about 0.6 core for all other work. Afterwards they still took 0.1 core.
 ## Cause
 
 Each lost peer was dialled again after 0.1, 0.2, 0.4 and 0.8 s, about 570 dials in 2 s. Each dial parsed `/etc/hosts`, which took 2 ms for 100 hosts, so about 4 ms for 200.
-With exactly a quorum alive, the slowest host needs that CPU time for every round. Local tests use IP addresses, and the model has no dials.
+With exactly a quorum alive, the slowest host needs that CPU time for every round. That this caused the pause is an inference: fast hosts have none, and [a recalled follower](../time-at-full-size.md#second-question) causes one too.
+Local tests use IP addresses, and the model has no dials.
 
 Wrong guesses: vertices of the killed servers that only a few had received (a server fetched at most 6), and the wait for expected authors (62 ms, once).
 
