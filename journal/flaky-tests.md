@@ -60,6 +60,7 @@ They now pool the seeds 0 to 7, with the same workloads and controls. Each bound
 | K30, two tests | 22%; 11 s | 17%; 9 s; 40% and 11 s |
 
 The bound on the refusals of K25 is a higher number than before, because seed 0 was a good one. At `754615b1`, K24 and K25 refused about a tenth more than at `993d8498`, which is within the error of eight seeds.
+For K25, [the first fix of held-01](bugs/held-01-futile-wait.md) was most of that rise, and is now restricted.
 That error is about 2.5 points for K24, so its bound can still flip.
 
 ## What remains
