@@ -154,7 +154,7 @@ impl VerificationPool {
     pub fn get_backlog_deadline(&self, view: &View) -> Timestamp {
         match self.backlog == Backlog::default() {
             true => Timestamp::ZERO,
-            false => self.proposed_at + view.timing.get_max_round_interval(),
+            false => self.proposed_at + view.timing.get_backlog_timeout(),
         }
     }
 

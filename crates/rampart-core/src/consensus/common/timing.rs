@@ -146,10 +146,19 @@ impl Timing {
 
     /// Returns the limit to which this server's own waits lengthen a round. They keep slow servers from
     /// falling behind, which none can while every round waits for them.
-    pub fn get_max_round_interval(&self) -> Duration {
+    fn get_max_round_interval(&self) -> Duration {
         match self.has_spare_voters {
             true => self.config.max_round_interval,
             false => self.config.max_round_interval.min(MAX_INTERVAL_WITHOUT_SPARE_VOTERS),
+        }
+    }
+
+    /// Returns how long after a proposal the next one can wait for verification. Without spare voters, a
+    /// server that is behind waits only in rounds that are shorter than that limit.
+    pub fn get_backlog_timeout(&self) -> Duration {
+        match self.has_spare_voters {
+            true => self.config.max_round_interval,
+            false => self.get_max_round_interval().saturating_sub(self.config.round_interval),
         }
     }
 
@@ -349,7 +358,8 @@ mod tests {
     #[test]
     fn without_spare_voters_the_interval_follows_the_cpu_wait_only_up_to_200_ms() {
         let intervals = [4, 400].map(|server_count| {
-            let config = ConsensusConfig::for_committee(Committee::new(server_count).unwrap());
+            let mut config = ConsensusConfig::for_committee(Committee::new(server_count).unwrap());
+            config.max_round_interval = Duration::from_millis(400);
             let mut timing = Timing::new(config, Timestamp::ZERO);
             timing.set_spare_voters(false);
             [10, 75].map(|wait_ms| settle_interval_ms(&mut timing, wait_ms))

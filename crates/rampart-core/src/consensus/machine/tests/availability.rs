@@ -583,10 +583,13 @@ fn an_own_batch_gets_a_record_for_the_highest_round_that_proposes_it() {
 
 #[test]
 fn a_proposal_waits_only_for_payloads_from_before_the_previous_one() {
-    let mut harness = Harness::new(|config| config.max_round_interval = Duration::from_secs(1));
+    let mut harness = Harness::new(|_| {});
+    let mut config = harness.server.view.timing.get_config().clone();
+    config.max_round_interval = Duration::from_secs(1);
+    harness.server.view.timing = crate::consensus::common::Timing::new(config, harness.now);
     let round = harness.propose_batch(0, 0);
     let Consensus { view, effects, batches, .. } = &mut harness.server;
-    assert_eq!(batches.get_backlog_deadline(&harness.server.view), Timestamp::ZERO);
+    assert_eq!(batches.get_backlog_deadline(view), Timestamp::ZERO);
 
     batches.add_own_batch(view, effects, round, None);
     harness.advance_time(1);
