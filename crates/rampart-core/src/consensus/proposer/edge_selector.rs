@@ -20,8 +20,8 @@ const RELEASE_ROUND_COUNT: usize = 4;
 const MAX_UNHELD_GROUP_COUNT: usize = 16;
 /// The rounds of `f` vertices that can be rare only because their announcements are in flight.
 const UNANNOUNCED_ROUND_COUNT: usize = 2;
-/// Up to `f` divided by this value, avoided and wide authors are probably only slow.
-const SLOW_AUTHOR_DIVISOR: usize = 4;
+/// Up to `f` divided by this value, the authors of wide vertices are probably only slow.
+const COSTLY_AUTHOR_DIVISOR: usize = 4;
 /// A peer's floor may trail this server's by `gc_depth` divided by this value.
 const FLOOR_LAG_DIVISOR: u64 = 4;
 
@@ -142,18 +142,18 @@ impl EdgeSelector {
 
     /// Returns whether the vertices of `round` that are held only for a parent complete its quorum, and
     /// are so many that the `expected` ones cannot replace them. An edge from over `f` servers to a slow
-    /// author's vertex causes that, if the author is avoided just afterwards. Under an attack the result
-    /// is `false`, because the wait then lets proofs and announcements arrive.
+    /// author's vertex causes that, if the author is avoided just afterwards. Beside twins or many wide
+    /// vertices the result is `false`, because the wait then lets proofs and announcements arrive.
     pub fn needs_held_parent(&self, view: &View, round: Round, expected: ServerSet) -> bool {
         let (eligible, committee) = (self.get_eligible(view, round), view.get_committee());
         let vertices = view.dag.get_referenced_round(round);
-        let held = view.dag.get_authors(round) - eligible - self.avoided;
-        let costly_count = held.iter().filter(|it| is_costly(view, vertices, *it)).count();
-        let max_slow_count = committee.get_max_faulty().div_ceil(SLOW_AUTHOR_DIVISOR);
+        let held = view.dag.get_authors(round) - eligible;
+        let costly: ServerSet = held.iter().filter(|it| is_costly(view, vertices, *it)).collect();
+        let max_costly_count = committee.get_max_faulty().div_ceil(COSTLY_AUTHOR_DIVISOR);
         view.get_excluded().is_empty()
-            && self.avoided.len() + costly_count <= max_slow_count
+            && costly.len() <= max_costly_count
             && eligible.len() + expected.len() < committee.get_quorum()
-            && eligible.len() + held.len() - costly_count >= committee.get_quorum()
+            && eligible.len() + (held - self.avoided - costly).len() >= committee.get_quorum()
     }
 
     /// Returns the number of vertices, up to `f`, that [`Self::select_strong_parents`] would add to the
