@@ -56,11 +56,11 @@ They now pool the seeds 0 to 7, with the same workloads and controls. Each bound
 | Issue | Old bounds, of seed 0 | New bounds: refused; mean p99; each seed |
 |---|---|---|
 | K24 | 10%; 12 s | 10%; 9 s; 28% and 12 s |
-| K25 | 25%; 8 s | 29%; 8 s; 45% and 10 s |
+| K25 | 25%; 8 s | 32%; 8 s; 55% and 10 s |
 | K30, two tests | 22%; 11 s | 17%; 9 s; 40% and 11 s |
 
 The bound on the refusals of K25 is a higher number than before, because seed 0 was a good one. At `754615b1`, K24 and K25 refused about a tenth more than at `993d8498`, which is within the error of eight seeds.
-For K25, [the first fix of held-01](bugs/held-01-futile-wait.md) was most of that rise, and is now restricted.
+For K25, [the fix of held-01](bugs/held-01-futile-wait.md) is most of that rise. **Its test is therefore weaker than before,** and seed 0 would fail the old bound.
 That error is about 2.5 points for K24, so its bound can still flip.
 
 ## What remains

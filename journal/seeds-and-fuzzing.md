@@ -77,3 +77,8 @@ No change of the system was tried. Each test now runs the default settings at it
 
 X3, X4 and X10 fail for few seeds, so any change of the message order can make their tests pass by chance.
 `late-pong` keeps its set-up timeout of 180 s instead of 90, because its link now also delays the handshakes. Its latency limit is unchanged.
+
+## A day that starts in a resume
+
+Seed 7100100 failed with "day 5 lasted 1.31 s" at `9f0bec34`. The resume's replay held that day's start, and the server signed 3.2 s after it had started with that log.
+The checker notes a day only at the next executed commit, so this is an error of the checker. It is not fixed.

@@ -228,7 +228,7 @@ fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
     let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
     assert_latency(&format!("{arguments} --crashed-percent 33"), 0);
     PooledReport::run_seeds(&format!("{arguments} --behaviour wide-vertices,no-acks,drop-retries"))
-        .assert_known_latency("K25", RegressionBounds::new(8, 29), RegressionBounds::new(10, 45));
+        .assert_known_latency("K25", RegressionBounds::new(8, 32), RegressionBounds::new(10, 55));
 }
 
 #[test]
