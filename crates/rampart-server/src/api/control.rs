@@ -133,8 +133,8 @@ fn list_missing_records(handle: &ServerHandle, state: &ControlState) -> Vec<Reco
     let is_announced = |it: &rampart_types::Member| {
         state.get_announcement(&it.identity_key).is_some_and(|it| it.address.is_none())
     };
-    // The version alone matters only for a vote and for a seal without an erased body, so it does not
-    // take a new log's first positions.
+    // The version alone matters only for a vote and beside a missing body, so it does not take a new
+    // log's first positions.
     let is_due = announcement.address.is_some()
         || handle.get_label().day > rampart_types::Day(0)
         || !state.get_proposals().is_empty()

@@ -175,6 +175,13 @@ impl TestFederation {
             resume_state: ResumeState { round: Round(index), ..ResumeState::default() },
             own_vertex_created_at: Some(self.network.now),
         };
+        if let Some(process) = &mut self.network.servers[server].process
+            && let Some(state) = &process.control_state
+            && let number = state.get_configuration().number
+            && std::mem::replace(&mut process.dag_number, number) != number
+        {
+            self.send_request(server, LedgerRequest::StartConfiguration(number));
+        }
         self.send_request(server, LedgerRequest::Execute(Box::new(commit)));
     }
 

@@ -9,7 +9,7 @@ use rampart_core::protocol::{LedgerMessage, LedgerReport, Message};
 use rampart_core::{Context, LinkEvent, Machine, Timestamp};
 use rampart_storage::{AccountFile, LogMaintenance, LogReader, StorageConfig, open_storage};
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Checkpoint, DayCertificate, Position, ServerIndex};
+use rampart_types::{Checkpoint, ConfigurationNumber, DayCertificate, Position, ServerIndex};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The simulated time after which [`Network::run_until`] fails.
@@ -57,6 +57,8 @@ pub struct Process {
     pub day_certificate: Option<DayCertificate>,
     pub status: LedgerStatus,
     pub control_state: Option<Arc<ControlState>>,
+    /// The configuration whose DAG the test has started.
+    pub dag_number: ConfigurationNumber,
     pub halt_reason: Option<HaltReason>,
     pub stripes: BTreeMap<Position, Option<Arc<SealedStripe>>>,
 }
@@ -140,6 +142,7 @@ impl Network {
             day_certificate: None,
             status: LedgerStatus::default(),
             control_state: None,
+            dag_number: ConfigurationNumber(0),
             halt_reason: None,
             stripes: BTreeMap::new(),
         });

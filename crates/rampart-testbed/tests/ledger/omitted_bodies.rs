@@ -8,15 +8,20 @@ use rampart_storage::Disk;
 use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
-    Announcement, Entry, ErasureTarget, EventKind, MAX_PROTOCOL_VERSION, Record, encode,
+    Action, Announcement, Entry, ErasureTarget, EventKind, MAX_PROTOCOL_VERSION, Record, encode,
 };
 use std::time::Duration;
 
 const BODY: [u8; 100] = [b'e'; 100];
 const POLICY_ACCOUNT: u64 = 101;
 
-/// Returns four members of this release, and an entry with [`BODY`] in an incomplete stripe.
+/// Returns four members in protocol version 9, and an entry with [`BODY`] in an incomplete stripe.
 fn commit_body() -> (TestFederation, Entry) {
+    commit_body_in_version(9)
+}
+
+/// Like [`commit_body`]. All members have announced version 9.
+fn commit_body_in_version(version: u32) -> (TestFederation, Entry) {
     let mut federation = TestFederation::start_with(4, 4, |parameters| {
         parameters.stripe_entry_count = 16;
         let key = AccountSigner::for_test_account(POLICY_ACCOUNT).get_account_key();
@@ -33,12 +38,47 @@ fn commit_body() -> (TestFederation, Entry) {
         sign_record(&federation, server, &Record::Announce(announcement))
     });
     federation.commit(&announcements.collect::<Vec<_>>());
+    if version == 9 {
+        federation.activate_version_9();
+    }
     let event = sign_with_body(&federation, IMPORTED_ACCOUNT, EventKind::Post, &BODY);
     let entry = federation.commit(&[event]).remove(0);
     (federation, entry)
 }
 
 impl TestFederation {
+    fn activate_version_9(&mut self) {
+        let proposal = sign_record(self, 0, &Record::Propose(vec![Action::SetProtocolVersion(9)]));
+        let vote = Record::Vote { proposal_id: proposal.get_id(), is_yes: true };
+        self.commit(&[proposal, sign_record(self, 1, &vote), sign_record(self, 2, &vote)]);
+        let state = self.network.get_process(0).control_state.clone().unwrap();
+        let key = state.get_configuration().members[0].identity_key;
+        let record = state.find_missing_ready_record(&key).unwrap();
+        self.commit(&[0, 1, 2].map(|server| sign_record(self, server, &record)));
+        self.network.run_for(Duration::from_millis(100));
+        let state = self.network.get_process(0).control_state.as_ref().unwrap();
+        assert_eq!(state.get_configuration().protocol_version, 9);
+    }
+
+    /// All servers must name `reason`, and the command that activates version 9.
+    #[track_caller]
+    fn verify_sealing_errors(&self, reason: &str) {
+        for server in 0..4 {
+            let error = self.network.get_process(server).status.sealing.error.clone().unwrap();
+            assert!(error.contains(reason) && error.contains("--protocol-version 9"), "{error}");
+        }
+    }
+
+    /// Prunes the first segment, and damages its first stripe in all shards but one.
+    fn lose_first_stripe(&mut self) {
+        for server in 0..4 {
+            self.set_disk_limit(server, DiskLimit::Bytes(1));
+            self.wait_for_pruning(server, PruningWait::Retention);
+        }
+        // The byte is in the first stripe, after the header. One shard decodes nothing.
+        (1..4).for_each(|server| self.network.servers[server].disk.flip_bit("shard-0-0", 8 * 500));
+    }
+
     fn erase_body(&mut self, servers: std::ops::Range<usize>, entry: &Entry) {
         for server in &mut self.network.servers[servers] {
             server.erased_events = [(entry.get_id(), entry.position)].into();
@@ -112,6 +152,39 @@ fn sealing_and_pruning_continue_after_all_members_have_erased_a_body() {
 }
 
 #[test]
+fn version_8_seals_no_omitted_body_and_each_step_in_the_status_ends_the_wait() {
+    for has_order in [false, true] {
+        let (mut federation, entry) = commit_body_in_version(8);
+        federation.erase_body(0..4, &entry);
+        federation.commit_votes(3, 100);
+        federation.commit_seal_records(90);
+        assert_eq!(federation.get_sealed_count(), 0);
+        federation.verify_sealing_errors(&format!("position {} is missing", entry.position));
+        match has_order {
+            true => federation.order_erasure(&entry),
+            false => federation.activate_version_9(),
+        }
+        federation.commit_seal_records(3);
+        assert!(federation.get_sealed_count() > 0);
+        assert_eq!(federation.network.get_process(0).status.sealing.error, None);
+    }
+}
+
+#[test]
+fn an_order_beside_a_lost_stripe_is_sealed_only_in_version_9() {
+    let (mut federation, entry) = commit_body_in_version(8);
+    federation.seal_segments(24);
+    federation.lose_first_stripe();
+    federation.order_erasure(&entry);
+    federation.commit_seal_records(20);
+    assert_eq!(federation.count_seals(), federation.get_sealed_count());
+    federation.verify_sealing_errors("too few fragments of the stripe at position 1;");
+    federation.activate_version_9();
+    federation.commit_seal_records(20);
+    assert_eq!(federation.count_seals(), federation.get_sealed_count() + 1);
+}
+
+#[test]
 fn members_that_have_encoded_a_body_before_its_erasure_agree_with_the_others() {
     let (mut federation, entry) = commit_body();
     federation.commit_votes(1, 30);
@@ -180,13 +253,7 @@ fn a_lost_stripe_blocks_no_new_generation() {
     let (mut federation, entry) = commit_body();
     federation.seal_segments(24);
     let entries = federation.read_log(0);
-    for server in 0..4 {
-        federation.set_disk_limit(server, DiskLimit::Bytes(1));
-        federation.wait_for_pruning(server, PruningWait::Retention);
-    }
-    // The byte is in the first stripe, after the header. One shard decodes nothing.
-    (1..4)
-        .for_each(|server| federation.network.servers[server].disk.flip_bit("shard-0-0", 8 * 500));
+    federation.lose_first_stripe();
     let other_entry = &entries[20];
     for target in [other_entry, &entry] {
         let seal_count = federation.count_seals() - federation.get_sealed_count();

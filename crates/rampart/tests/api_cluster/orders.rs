@@ -313,10 +313,8 @@ async fn an_approved_order_withholds_a_body_from_clients_and_mirrors_until_it_is
     assert_eq!(cluster.list_erasures(0)["approved_orders"], json!([]));
 }
 
-#[tokio::test]
-async fn sealing_continues_after_all_servers_have_erased_a_body_and_an_order_makes_its_stub_final()
-{
-    let cluster = start_cluster(0, 3_600_000);
+/// Erases a body on all servers, and returns its position once sealing waits for it.
+async fn stall_sealing(cluster: &TestCluster) -> Position {
     let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
     for server in 0..4 {
         cluster.wait_for_position(server, entry.position).await;
@@ -324,11 +322,36 @@ async fn sealing_continues_after_all_servers_have_erased_a_body_and_an_order_mak
             .run(&format!("erase --home server-{server} --position {}", entry.position))
             .expect_success();
     }
-    cluster.seal_position(entry.position, &[0, 1, 2, 3]).await;
-    cluster.order_erasure(entry.position);
-    cluster.seal_position(entry.position + 200, &[0, 1, 2, 3]).await;
+    cluster.save_events(&cluster.sign_votes(0..200)).await;
+    wait_until("sealing waits for the body", || {
+        let status = cluster.get_json(0, "/v1/status").body.to_string();
+        status.contains("sealing_delayed") && status.contains("--protocol-version 9")
+    });
+    assert_eq!(cluster.get_json(0, "/v1/status").body["history"]["sealed_segment_count"], 0);
+    entry.position
+}
+
+async fn verify_order(cluster: &TestCluster, position: Position) {
+    cluster.order_erasure(position);
+    cluster.seal_position(position + 200, &[0, 1, 2, 3]).await;
     wait_until("no file has the body", || find_copies(cluster.get_directory()).is_empty());
     assert_eq!(cluster.run("audit --json --home server-1").expect_json(0)["erased_body_count"], 1);
+}
+
+#[tokio::test]
+async fn an_order_lets_sealing_continue_after_all_servers_have_erased_a_body() {
+    let cluster = start_cluster(1, 1500);
+    let position = stall_sealing(&cluster).await;
+    verify_order(&cluster, position).await;
+}
+
+#[tokio::test]
+async fn version_9_lets_sealing_continue_and_an_order_makes_the_omitted_stub_final() {
+    let cluster = start_cluster(0, 3_600_000);
+    let position = stall_sealing(&cluster).await;
+    cluster.run("proposal create --home server-0 --protocol-version 9").expect_success();
+    cluster.seal_position(position, &[0, 1, 2, 3]).await;
+    verify_order(&cluster, position).await;
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! Compares what this disk stores with what the assignments require (H7). All of this runs in jobs.
 
+use super::shard_reports::has_only_upgraded_members;
 use crate::Context;
 use crate::ledger::StoreError;
-use crate::ledger::sealing::{Goal, HistoryStores, is_omission_supported};
+use crate::ledger::sealing::{Goal, HistoryStores};
 use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
 use std::{collections::BTreeSet, io};
 
@@ -128,7 +129,8 @@ pub(super) fn check_unsealed_entries(
     let entries = Entry::decode_all_with_stubs(&context.federation.id, first, bytes)
         .map_err(|error| StoreError::Io(format!("stored {error}")))?;
     let policy = goal.control_state.get_body_policy();
-    let may_omit = is_omission_supported(&goal.control_state);
+    // These members can activate the version that seals such a stub.
+    let may_omit = has_only_upgraded_members(&goal.control_state);
     let is_complete =
         |it: &&Entry| !policy.is_withheld(it) || (may_omit && stores.log.is_erased(&it.get_id()));
     Ok(first - 1 + entries.iter().take_while(is_complete).count() as u64)

@@ -1,7 +1,7 @@
 //! Tells the peers whether this member lacks shards, and counts the members that do (H5).
 
 use super::Scope;
-use crate::ledger::sealing::is_omission_supported;
+use crate::ledger::control::ControlState;
 use crate::protocol::{LedgerMessage, ShardReport};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{
@@ -49,6 +49,13 @@ fn has_slack(committee: Committee, lacking_count: usize, silent_count: usize) ->
         && 2 * silent_count <= max_faulty_count
 }
 
+/// Returns whether all members implement [`MIN_REPORTING_VERSION`], by their last announcements.
+pub(super) fn has_only_upgraded_members(state: &ControlState) -> bool {
+    let configuration = state.get_configuration();
+    configuration.protocol_version >= MIN_REPORTING_VERSION
+        || state.count_members_with_version(MIN_REPORTING_VERSION) == configuration.members.len()
+}
+
 impl ShardReports {
     pub fn handle_link(&mut self, peer: ServerIndex, event: LinkEvent) {
         if !matches!(event, LinkEvent::RoundTrip(_)) {
@@ -71,7 +78,7 @@ impl ShardReports {
 
     /// Returns the reachable peers whose release may precede the reports.
     pub fn collect_legacy_peers(&self, scope: &Scope) -> ServerSet {
-        match is_omission_supported(&scope.goal.control_state) {
+        match has_only_upgraded_members(&scope.goal.control_state) {
             true => ServerSet::EMPTY,
             false => scope.sources.get_reachable() - self.reporting_peers,
         }

@@ -13,7 +13,6 @@ mod shard_store;
 mod worker;
 
 pub(super) use canonical::encode_canonical_entry;
-pub(super) use omission::is_omission_supported;
 pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};

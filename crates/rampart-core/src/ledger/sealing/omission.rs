@@ -22,14 +22,25 @@ const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_DISPUTE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_DISPUTE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Returns whether all members run a release that follows a seal without a body or a stripe.
-pub(in crate::ledger) fn is_omission_supported(state: &ControlState) -> bool {
-    let configuration = state.get_configuration();
-    configuration.protocol_version >= MIN_OMISSION_VERSION
-        || configuration.members.iter().all(|member| {
-            let announcement = state.get_announcement(&member.identity_key);
-            announcement.is_some_and(|it| it.highest_version >= MIN_OMISSION_VERSION)
-        })
+/// Returns whether every server that executes `state` follows a seal without a body or a stripe.
+/// Announcements cannot show that: mirrors send none, and a member may return to an earlier release.
+pub(super) fn is_omission_supported(state: &ControlState) -> bool {
+    state.get_configuration().protocol_version >= MIN_OMISSION_VERSION
+}
+
+/// Returns the status message for `error`, with the operator's step if only an omission would end it.
+pub(super) fn describe_error(error: &SealingError, log: &Log) -> String {
+    let alternative = match error {
+        _ if log.control.get_state().is_none_or(|it| is_omission_supported(it)) => None,
+        SealingError::Body(_) => Some("if no member has it, enact an erasure order for it"),
+        SealingError::LostStripe(_) => Some("restore it with `rampart storage import`"),
+        _ => None,
+    };
+    let Some(alternative) = alternative else { return error.to_string() };
+    format!(
+        "{error}; {alternative}, or upgrade all servers and run \
+         `rampart proposal create --protocol-version {MIN_OMISSION_VERSION}`"
+    )
 }
 
 /// Evaluates the polls for the bodies that an encoding lacks.

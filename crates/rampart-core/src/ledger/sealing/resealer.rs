@@ -1,6 +1,6 @@
 //! Starts the jobs that seal the new generations of segments after an erasure (E5).
 
-use super::omission::OmissionRule;
+use super::omission::{OmissionRule, describe_error};
 use super::resealing_worker::{Input, ResealingWorker};
 use super::sealer::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use super::worker::{Goal, SealingError};
@@ -117,7 +117,8 @@ impl Resealer {
                 return Err(HaltReason::CheckpointMismatch(log.get_head().commit_index));
             }
             Err(error) if self.retry_at.is_none() => {
-                if self.error.replace(error.to_string()) != self.error {
+                let error = describe_error(&error, log);
+                if self.error.replace(error.clone()) != self.error {
                     tracing::warn!(%error, "the removal of erased bodies from a shard is delayed");
                 }
                 self.retry_at = Some(now + self.retry_delay);

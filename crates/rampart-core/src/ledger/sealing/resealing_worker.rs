@@ -307,11 +307,12 @@ impl ResealingWorker {
                 task.skipped_row_indexes.extend(skipped_row_index)
             }
             // Other members may encode the stripe. A lost one keeps its row in the new generation.
-            (Some(_), Input::Unavailable { is_lost })
+            (Some(positions), Input::Unavailable { is_lost })
                 if generation != self.tasks[0].seal.generation
                     && !(is_lost && is_omission_supported(&goal.control_state)) =>
             {
-                return Ok(());
+                let error = SealingError::LostStripe(*positions.start());
+                return if is_lost { Err(error) } else { Ok(()) };
             }
             // The other stripes must outlast the removal of the earlier generation.
             (Some(_), Input::Unavailable { .. }) => {

@@ -1,7 +1,7 @@
 //! Starts the jobs of sealing on the ledger's thread, and reports their results.
 
 use super::HistoryStores;
-use super::omission::{DisputeTimer, OmissionRule};
+use super::omission::{DisputeTimer, OmissionRule, describe_error};
 use super::worker::{Goal, SealingError, SealingWorker};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
@@ -106,8 +106,8 @@ pub(in crate::ledger) struct Sealer {
     /// Whether a snapshot has been stored since the last job started.
     has_new_snapshot: bool,
     revision: u64,
-    /// The numbers of enacted targets and of seals at the last poll.
-    certified_counts: (usize, u64),
+    /// The numbers of enacted targets and of seals, and the protocol version, at the last poll.
+    certified_counts: (usize, u64, u32),
     /// The newest seal of the control state at the last poll.
     newest_seal: Option<Seal>,
 }
@@ -135,7 +135,7 @@ impl Sealer {
             is_skipping: false,
             has_new_snapshot: false,
             revision: 0,
-            certified_counts: (0, 0),
+            certified_counts: (0, 0, 0),
             newest_seal: None,
         }
     }
@@ -208,8 +208,8 @@ impl Sealer {
                     }
                     _ => {}
                 }
-                let message = Some(error.to_string());
-                if std::mem::replace(&mut self.status.error, message) != self.status.error {
+                let error = describe_error(&error, log);
+                if self.status.error.replace(error.clone()) != self.status.error {
                     tracing::warn!(%error, "sealing is delayed");
                 }
                 self.retry_at = now + self.retry_delay;
@@ -281,9 +281,10 @@ impl Sealer {
         worker.is_review_requested |=
             self.dispute_timer.poll(control_state, &worker.attested_seals, effects);
         let enacted_count = control_state.get_orders().count_enacted_targets();
-        let counts = (enacted_count, control_state.get_seals().get_seal_count());
+        let version = control_state.get_configuration().protocol_version;
+        let counts = (enacted_count, control_state.get_seals().get_seal_count(), version);
         if std::mem::replace(&mut self.certified_counts, counts) != counts {
-            // An order may name the body for which the encoding waits, and a seal must be recorded.
+            // An order or a version may end the wait for a body, and a seal must be recorded.
             self.retry_at = effects.now;
         }
         let member_id = self.member_id.filter(|_| has_room_for_shard);

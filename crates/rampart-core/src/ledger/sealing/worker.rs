@@ -43,6 +43,10 @@ pub(super) enum SealingError {
         "the generation of segment {0} without its erased bodies is not computed yet: a table, a stripe or a body is missing"
     )]
     NoGeneration(u64),
+    #[error(
+        "an erasure order cannot be sealed, because the members have too few fragments of the stripe at position {0}"
+    )]
+    LostStripe(Position),
     #[error("no intact snapshot precedes the stored entries; one is being fetched")]
     NoSnapshot,
     #[error("the certified seal of segment {0} differs from the one that this server has computed")]
