@@ -4,7 +4,13 @@ import type { EventKind } from "rampart-client";
 import * as z from "zod/mini";
 
 const ID = z.string().check(z.regex(/^[0-9a-f]{64}$/));
-const defineText = (minLength: number, maxLength: number) => z.string().check(z.trim(), z.minLength(minLength), z.maxLength(maxLength));
+const defineText = (minLength: number, maxLength: number) =>
+  z.string().check(
+    // SQLite would end the text at a NUL.
+    z.overwrite((text) => text.trim().replaceAll("\0", "\uFFFD")),
+    z.minLength(minLength, "is empty"),
+    z.maxLength(maxLength, { error: ({ input }) => `has ${[...(input as string)].length} characters; the limit is ${maxLength}` }),
+  );
 
 /** `community` and `target` are event IDs, which a rollback cannot reassign as it does positions. The target of a ban is an account key. */
 export const ACTION = z.discriminatedUnion("type", [

@@ -1,58 +1,69 @@
-// Runs in the browser: signs each form as an event, and submits it to the federation. The key never leaves the browser.
+// Runs in the browser: stores the text of each form as a draft, restores it, and sends it.
 
-import { Account, Client, Federation } from "rampart-client";
-import { ACTION, type Action, EVENT_KINDS } from "./actions.js";
+import { claimDraft, deleteDraft, type Draft, listDrafts, saveDraft } from "./drafts.js";
+import { sendDraft, signDraft } from "./submission.js";
 
-const POLL_INTERVAL_MS = 100;
-const RETRY_DELAY_MS = 1000;
+const SLOW_SEND_MS = 5000;
 
-const account = new Account(localStorage.getItem("secretSeed") ?? undefined);
-localStorage.setItem("secretSeed", account.exportSecretSeed());
 const statusElement = document.querySelector("output")!;
-let client: Client | undefined;
+const draftIds = new Map<HTMLFormElement, string>();
 
-const sleep = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
-const fetchJson = async (path: string) => (await fetch(path)).json();
+const showError = (error: Error) => (statusElement.textContent = `Failed: ${error.message}`);
+const listInputs = (form: HTMLFormElement) => [...form.querySelectorAll<HTMLInputElement>("input, textarea")];
+const isEdited = (form: HTMLFormElement) => listInputs(form).some((input) => input.value !== input.defaultValue);
 
-async function createClient(): Promise<Client> {
-  const { genesis, chain, serverUrls } = await fetchJson("/federation");
-  const federation = new Federation(genesis);
-  federation.importChain(chain);
-  return new Client(federation, serverUrls);
+function readDraft(form: HTMLFormElement): Draft {
+  if (!draftIds.has(form)) {
+    draftIds.set(form, `${Date.now()} ${crypto.randomUUID()}`);
+    void claimDraft(draftIds.get(form)!);
+  }
+  return { id: draftIds.get(form)!, formAction: form.dataset.action!, fields: Object.fromEntries(listInputs(form).map(({ name, value }) => [name, value])) };
 }
 
-/** Returns the position of the accepted event. */
-async function submitAction(action: Action): Promise<number> {
-  client ??= await createClient();
-  const event = await client.signEvent(account, { kind: EVENT_KINDS[action.type], body: JSON.stringify(action) });
-  let result = await client.submitEvent(event);
-  if (result.outcome === "refused") throw result.error;
-  // After `unknown`, only a receipt or a proven expiry is final. The same event takes at most one position, but a new one could post twice.
-  while (result.outcome === "unknown" || result.outcome === "refused") result = await sleep(RETRY_DELAY_MS).then(() => client!.submitEvent(event));
-  if (result.outcome === "expired") return submitAction(action);
-
-  const { verdict, position } = result.receipt.entry;
-  if (verdict === "accepted" || verdict === "already_registered") return position;
-  // A rollback has voided the registration.
-  if (verdict === "unknown_account") document.cookie = "account=; path=/; max-age=0";
-  throw new Error(`the federation's verdict is ${verdict}`);
+/** Sends a draft. Its form, if this page has it, is read-only meanwhile. */
+async function sendForm(draft: Draft, form?: HTMLFormElement): Promise<void> {
+  statusElement.textContent = "Saving…";
+  const timer = setTimeout(() => (statusElement.textContent = "Still saving. The forum keeps trying, also after a reload, and saves it only once."), SLOW_SEND_MS);
+  if (form) form.inert = true;
+  try {
+    if (!draft.event) await signDraft(draft);
+    const { url } = await sendDraft(draft.id);
+    statusElement.textContent = "Saved";
+    if (!form) return;
+    form.reset();
+    url ? location.assign(url) : location.reload();
+  } catch (error) {
+    showError(error as Error);
+    if (form) form.inert = false;
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
-async function submitForm(form: HTMLFormElement): Promise<void> {
-  const parsed = ACTION.safeParse({ ...JSON.parse(form.dataset.action!), ...Object.fromEntries(new FormData(form)) });
-  if (!parsed.success) throw new Error(`the ${parsed.error.issues[0].path.join()} is empty or too long`);
-  const position = await submitAction(parsed.data);
-  document.cookie = `account=${account.key}; path=/; max-age=31536000; samesite=lax`;
-  statusElement.textContent = `Saved at position ${position}`;
-  // The receipt can precede the forum's replica.
-  while ((await fetchJson("/position").catch(() => 0)) < position) await sleep(POLL_INTERVAL_MS);
-  form.reset();
-  location.reload();
+/** Gives each form its newest draft that no other tab edits, and continues with the drafts that are signed. */
+async function restoreDrafts(): Promise<void> {
+  if (!isSecureContext) throw new Error("the forum needs HTTPS");
+  for (const draft of (await listDrafts()).reverse()) {
+    const findForm = () => [...document.forms].find((form) => form.dataset.action === draft.formAction && !form.inert && !isEdited(form));
+    const isClaimed = findForm() && (await claimDraft(draft.id));
+    // Every tab shows a signed draft, so that the user does not type it again.
+    const form = isClaimed || draft.event ? findForm() : undefined;
+    if (form && isClaimed) draftIds.set(form, draft.id);
+    if (form) for (const input of listInputs(form)) input.value = draft.fields[input.name];
+    if (draft.event) void sendForm(draft, form);
+  }
 }
+
+document.addEventListener("input", (event) => {
+  const form = (event.target as HTMLInputElement).form!;
+  const draft = readDraft(form);
+  (isEdited(form) ? saveDraft(draft) : deleteDraft(draft.id)).catch(showError);
+});
 
 document.addEventListener("submit", (event) => {
   event.preventDefault();
   const form = event.target as HTMLFormElement;
-  [form.inert, statusElement.textContent] = [true, "Saving…"];
-  submitForm(form).catch((error: Error) => ([form.inert, statusElement.textContent] = [false, `Failed: ${error.message}`]));
+  if (!form.inert) void sendForm(readDraft(form), form);
 });
+
+restoreDrafts().catch(showError);

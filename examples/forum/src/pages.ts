@@ -17,15 +17,19 @@ export type Post = Profile & {
   ownVote: number | null;
   replyCount: number;
 };
-type Posts = { rows: Post[]; nextPage?: number };
+/** One page of a list. `parameter` is the query parameter that selects it. */
+export type Listing<T> = { rows: T[]; parameter: string; page: number; hasNextPage: boolean };
+type Posts = Listing<Post>;
 
-/** The browser merges the form's inputs into `action`, and signs the result. */
-const renderForm = (action: Partial<Action>, content: Html) => html`<form data-action="${JSON.stringify(action)}">${content}</form>`;
+export const formatPostUrl = ({ id, community, target }: Post) => `/communities/${community}/${target ? `${target}?reply=${id}#${id}` : id}`;
+
+/** The browser merges the form's inputs into `action`, and signs the result. They have no `maxlength`, which would cut pasted text. */
+const renderForm = (action: Partial<Action>, content: Html) => html`<form data-action="${JSON.stringify(action)}" autocomplete="off">${content}</form>`;
 const renderButton = (action: Action, label: string) => renderForm(action, html`<button class="link">${label}</button>`);
-const renderInput = (label: string, maxLength: number, value?: string | null) =>
-  html`<input name="title" aria-label="${label}" placeholder="${label}" maxlength="${maxLength}" value="${value}" dir="auto" required>`;
-const renderTextArea = (label: string, maxLength: number, value?: string | null) =>
-  html`<textarea name="text" aria-label="${label}" placeholder="${label}" maxlength="${maxLength}" dir="auto">${value}</textarea>`;
+const renderInput = (label: string, value?: string | null) =>
+  html`<input name="title" aria-label="${label}" placeholder="${label}" value="${value}" dir="auto" required>`;
+const renderTextArea = (label: string, value?: string | null) =>
+  html`<textarea name="text" aria-label="${label}" placeholder="${label}" dir="auto">${value}</textarea>`;
 
 /** Names are not unique, so each has the start of its key. */
 const renderAccount = ({ account, title }: Profile) => html`<a class="account" href="/accounts/${account}"><bdi>${title}</bdi> <code>${account.slice(0, 8)}</code></a>`;
@@ -39,8 +43,8 @@ function renderPost(post: Post, viewer: string, scope?: Community): Html {
     const button = html`<button aria-label="${label}" aria-pressed="${String(isPressed)}" ${viewer ? "" : "disabled"}>${symbol}</button>`;
     return renderForm({ type: "vote", community, target: id, value: isPressed ? 0 : value }, button);
   };
-  const [url, isModerator] = [`/communities/${community}/${post.target ?? id}`, scope?.account === viewer];
-  return html`<article class="card post">
+  const [url, isModerator] = [formatPostUrl(post), scope?.account === viewer];
+  return html`<article class="card post" id="${id}">
     <div class="votes">${renderVote(1, "Upvote", "▲")}<b class="score">${post.score}</b>${renderVote(-1, "Downvote", "▼")}</div>
     <div>
       ${post.title && html`<h3 dir="auto"><a href="${url}">${post.title}</a></h3>`}
@@ -55,14 +59,18 @@ function renderPost(post: Post, viewer: string, scope?: Community): Html {
   </article>`;
 }
 
-function renderPosts({ rows, nextPage }: Posts, viewer: string, scope?: Community): Html {
-  if (rows.length === 0) return html`<p class="empty">No posts.</p>`;
-  return html`${rows.map((post) => renderPost(post, viewer, scope))}${nextPage && html`<a href="?page=${nextPage}">Next page</a>`}`;
+function renderPageLinks({ parameter, page, hasNextPage }: Listing<unknown>): Html {
+  return html`<nav>${page > 0 && html`<a href="?${parameter}=${page - 1}">Previous page</a>`}${hasNextPage && html`<a href="?${parameter}=${page + 1}">Next page</a>`}</nav>`;
 }
 
-function renderComposer(community: Community, form: Html): Html {
-  if (!community.viewer) return html`<p class="notice">Register to post and vote.</p>`;
-  return isBanned(community, community.viewer) ? html`<p class="notice">You are banned from this community.</p>` : html`<div class="card">${form}</div>`;
+function renderPosts(posts: Posts, viewer: string, scope?: Community): Html {
+  return html`${posts.rows.length === 0 ? html`<p class="empty">No posts.</p>` : posts.rows.map((post) => renderPost(post, viewer, scope))}${renderPageLinks(posts)}`;
+}
+
+/** The style sheet shows a closed form only while it has a draft, which the user can then copy. */
+function renderComposer(community: Community, form: Html, isRemoved = false): Html {
+  const notice = !community.viewer ? "Register to post and vote." : isBanned(community, community.viewer) && "You are banned from this community.";
+  return html`${notice && html`<p class="notice">${notice}</p>`}<div class="card ${(notice || isRemoved) && "closed"}">${form}</div>`;
 }
 
 function renderSidebar({ id, account, title, text, moderator, bannedProfiles, viewer }: Community): Html {
@@ -76,32 +84,33 @@ function renderSidebar({ id, account, title, text, moderator, bannedProfiles, vi
   </aside>`;
 }
 
-export function renderHome(communities: Community[], threads: Posts, viewer: string): Html {
-  const form = renderForm({ type: "community" }, html`${renderInput("Community name", 60)}${renderTextArea("Description", 500)}<button>Create community</button>`);
+export function renderHome(communities: Listing<Community>, threads: Posts, viewer: string): Html {
+  const form = renderForm({ type: "community" }, html`${renderInput("Community name")}${renderTextArea("Description")}<button>Create community</button>`);
   return html`<section><h1>Latest threads</h1>${renderPosts(threads, viewer)}</section>
     <aside class="card">
       <h2>Communities</h2>
-      <ul>${communities.map(({ id, title }) => html`<li dir="auto"><a href="/communities/${id}">${title}</a></li>`)}</ul>
+      <ul>${communities.rows.map(({ id, title }) => html`<li dir="auto"><a href="/communities/${id}">${title}</a></li>`)}</ul>
+      ${renderPageLinks(communities)}
       ${viewer ? form : html`<p>Register to create one.</p>`}
     </aside>`;
 }
 
 export function renderCommunity(community: Community, threads: Posts): Html {
-  const form = renderForm({ type: "thread", community: community.id }, html`${renderInput("Title", 200)}${renderTextArea("Text", 4000)}<button>Post</button>`);
+  const form = renderForm({ type: "thread", community: community.id }, html`${renderInput("Title")}${renderTextArea("Text")}<button>Post</button>`);
   return html`<section><h1>Top threads</h1>${renderPosts(threads, community.viewer, community)}${renderComposer(community, form)}</section>${renderSidebar(community)}`;
 }
 
-export function renderThread(community: Community, thread: Post | undefined, replies: Posts): Html {
-  const form = renderForm({ type: "reply", community: community.id, target: thread?.id }, html`${renderTextArea("Your reply", 4000)}<button>Reply</button>`);
+export function renderThread(community: Community, threadId: string, thread: Post | undefined, replies: Posts): Html {
+  const form = renderForm({ type: "reply", community: community.id, target: threadId }, html`${renderTextArea("Your reply")}<button>Reply</button>`);
   return html`<section>
       <h1>Thread</h1>
       ${thread ? renderPost(thread, community.viewer, community) : html`<p class="notice">This thread is removed, erased or unknown.</p>`}
-      <div class="replies">${renderPosts(replies, community.viewer, community)}${thread && renderComposer(community, form)}</div>
+      <div class="replies">${renderPosts(replies, community.viewer, community)}${renderComposer(community, form, !thread)}</div>
     </section>${renderSidebar(community)}`;
 }
 
 export function renderProfile({ account, title, text }: Profile, posts: Posts, viewer: string): Html {
-  const form = renderForm({ type: "profile" }, html`${renderInput("Display name", 32, title)}${renderTextArea("About you", 500, text)}<button>Save profile</button>`);
+  const form = renderForm({ type: "profile" }, html`${renderInput("Display name", title)}${renderTextArea("About you", text)}<button>Save profile</button>`);
   return html`<section><h1>Posts</h1>${renderPosts(posts, viewer)}</section>
     <aside class="card"><h2 dir="auto">${title ?? "Anonymous"}</h2><p dir="auto">${text}</p><code>${account}</code>${account === viewer && form}</aside>`;
 }
@@ -118,7 +127,7 @@ export function renderLayout(viewer: Profile | undefined, position: number, cont
       <script type="module" src="/public/browser.js"></script>
       <header>
         <a class="brand" href="/">Rampart Forum</a>
-        ${viewer ? renderAccount(viewer) : renderForm({ type: "registration" }, html`${renderInput("Your name", 32)}<button>Register</button>`)}
+        ${viewer ? renderAccount(viewer) : renderForm({ type: "registration" }, html`${renderInput("Your name")}<button>Register</button>`)}
       </header>
       <main>${content}</main>
       <output role="status"></output>

@@ -6,8 +6,9 @@ import { type Context, Hono } from "hono";
 import { getCookie } from "hono/cookie";
 import { secureHeaders } from "hono/secure-headers";
 import type { Federation } from "rampart-client";
-import { type Community, type Html, type Post, type Profile, renderCommunity, renderHome, renderLayout, renderNotFound, renderProfile, renderThread } from "./pages.js";
+import { type Community, formatPostUrl, type Html, type Listing, type Post, type Profile, renderCommunity, renderHome, renderLayout, renderNotFound, renderProfile, renderThread } from "./pages.js";
 import { type Database, getFeedState } from "./replica.js";
+import type { Effect } from "./submission.js";
 
 const PAGE_SIZE = 50;
 /** Its parameter is the viewer's account. */
@@ -22,15 +23,27 @@ export function createApp(database: Database, federation: Federation, serverUrls
   /** The cookie has only the public key. It selects the buttons that a page shows, and grants nothing. */
   const getViewer = (context: Context) => getCookie(context, "account") ?? "";
 
-  /** Returns the rows that the query parameter `page` selects, and the number of any next page. */
-  function listRows<T>(context: Context, sql: string, ...parameters: string[]) {
-    const page = Number(/^\d{1,9}$/.exec(context.req.query("page") ?? "") ?? 0);
-    const rows = database.prepare(`${sql} LIMIT ? OFFSET ?`).all(...parameters, PAGE_SIZE + 1, page * PAGE_SIZE) as T[];
-    return { rows: rows.slice(0, PAGE_SIZE), nextPage: rows.length > PAGE_SIZE ? page + 1 : undefined };
+  /** Returns the page of rows that the query parameter `parameter` selects. */
+  function listRows<T>(context: Context, sql: string, values: string[], parameter = "page", defaultPage = 0): Listing<T> {
+    const page = Number(/^\d{1,9}$/.exec(context.req.query(parameter) ?? "") ?? defaultPage);
+    const rows = database.prepare(`${sql} LIMIT ? OFFSET ?`).all(...values, PAGE_SIZE + 1, page * PAGE_SIZE) as T[];
+    return { rows: rows.slice(0, PAGE_SIZE), parameter, page, hasNextPage: rows.length > PAGE_SIZE };
   }
 
-  const listPosts = (context: Context, condition: string, ...parameters: string[]) =>
-    listRows<Post>(context, `${SELECT_POSTS} WHERE ${condition}`, getViewer(context), ...parameters);
+  const listPosts = (context: Context, condition: string, values: string[] = [], defaultPage = 0) =>
+    listRows<Post>(context, `${SELECT_POSTS} WHERE ${condition}`, [getViewer(context), ...values], "page", defaultPage);
+
+  /** Returns null until the replica has the event. */
+  function getEffect(id: string): Effect | null {
+    const event = getRow<Omit<Post, "type"> & { type: string | null }>("SELECT * FROM events WHERE id = ?", id);
+    if (!event) return null;
+    if (event.type === "community") return { url: `/communities/${id}` };
+    if (!getRow("SELECT 1 FROM permitted_events WHERE id = ?", id)) {
+      const isClosed = event.type === "reply" && getRow("SELECT 1 FROM moderations WHERE type = 'removal' AND community = ? AND target = ?", event.community, event.target!);
+      return { error: isClosed ? "the thread is removed" : "you are banned from this community" };
+    }
+    return event.type === "thread" || event.type === "reply" ? { url: formatPostUrl(event as Post) } : {};
+  }
 
   /** An erased body leaves its row, so the community keeps its threads and its moderator. */
   function getCommunity(context: Context): Community | undefined {
@@ -47,34 +60,39 @@ export function createApp(database: Database, federation: Federation, serverUrls
   }
 
   const app = new Hono();
-  app.use(secureHeaders({ contentSecurityPolicy: { defaultSrc: ["'self'"], connectSrc: ["'self'", ...serverUrls.map((url) => new URL(url).origin)] } }));
+  app.use(secureHeaders({ contentSecurityPolicy: { defaultSrc: ["'self'"], formAction: ["'none'"], connectSrc: ["'self'", ...serverUrls.map((url) => new URL(url).origin)] } }));
   app.notFound((context) => sendPage(context, renderNotFound(), 404));
   app.get("/public/*", serveStatic({ root: fileURLToPath(new URL("..", import.meta.url)) }));
   app.get("/federation", (context) => context.json({ genesis: federation.genesis, chain: federation.exportChain(), serverUrls }));
   app.get("/position", (context) => context.json(getFeedState(database).position));
+  app.get("/events/:id", (context) => context.json(getEffect(context.req.param("id"))));
 
   app.get("/", (context) => {
-    const communities = database.prepare("SELECT * FROM events WHERE type = 'community' ORDER BY position DESC LIMIT ?").all(PAGE_SIZE) as Community[];
+    const communities = listRows<Community>(context, "SELECT * FROM events WHERE type = 'community' ORDER BY position DESC", [], "communityPage");
     return sendPage(context, renderHome(communities, listPosts(context, "type = 'thread' ORDER BY position DESC"), getViewer(context)));
   });
 
   app.get("/communities/:community", (context) => {
     const community = getCommunity(context);
     if (!community) return context.notFound();
-    return sendPage(context, renderCommunity(community, listPosts(context, "type = 'thread' AND community = ? ORDER BY score DESC, position DESC", community.id)));
+    return sendPage(context, renderCommunity(community, listPosts(context, "type = 'thread' AND community = ? ORDER BY score DESC, position DESC", [community.id])));
   });
 
   app.get("/communities/:community/:thread", (context) => {
     const [community, threadId] = [getCommunity(context), context.req.param("thread")];
     if (!community) return context.notFound();
     const thread = getRow<Post>(`${SELECT_POSTS} WHERE type = 'thread' AND community = ? AND id = ?`, community.viewer, community.id, threadId);
-    const replies = listPosts(context, "type = 'reply' AND community = ? AND target = ? ORDER BY position", community.id, threadId);
-    return sendPage(context, renderThread(community, thread, replies), thread ? 200 : 404);
+    const [condition, values] = ["type = 'reply' AND community = ? AND target = ?", [community.id, threadId]];
+    // The query parameter `reply` selects the page that has this reply.
+    const sql = `SELECT count(*) AS replyIndex FROM posts WHERE ${condition} AND position < (SELECT position FROM events WHERE id = ?)`;
+    const { replyIndex } = getRow<{ replyIndex: number }>(sql, ...values, context.req.query("reply") ?? "")!;
+    const replies = listPosts(context, `${condition} ORDER BY position`, values, Math.floor(replyIndex / PAGE_SIZE));
+    return sendPage(context, renderThread(community, threadId, thread, replies), thread ? 200 : 404);
   });
 
   app.get("/accounts/:account{[0-9a-f]{64}}", (context) => {
     const account = context.req.param("account");
-    return sendPage(context, renderProfile(getProfile(account), listPosts(context, "account = ? ORDER BY position DESC", account), getViewer(context)));
+    return sendPage(context, renderProfile(getProfile(account), listPosts(context, "account = ? ORDER BY position DESC", [account]), getViewer(context)));
   });
   return app;
 }

@@ -39,14 +39,16 @@ CREATE TEMP VIEW moderations AS
 SELECT moderation.* FROM events AS moderation
 JOIN events AS creation ON creation.id = moderation.community AND creation.account = moderation.account;
 
--- A ban applies from its position until it is lifted, so every replica ignores the same events.
+-- A ban applies from its position until it is lifted, and a removal closes its thread, so every replica ignores the same events.
 CREATE TEMP VIEW permitted_events AS
 SELECT * FROM events AS event
 WHERE 1 IS NOT (
   SELECT value FROM moderations
   WHERE type = 'ban' AND community = event.community AND target = event.account AND position < event.position
   ORDER BY position DESC LIMIT 1
-);
+) AND NOT (type IS 'reply' AND EXISTS (
+  SELECT 1 FROM moderations WHERE type = 'removal' AND community = event.community AND target = event.target AND position < event.position
+));
 
 -- An account's latest vote on each post.
 CREATE TEMP VIEW votes AS

@@ -1,18 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Locator, Page } from "playwright-core";
-import { launchBrowser, startCluster, startForum, TEST_OPTIONS } from "./support.js";
+import { launchBrowser, readTexts, startCluster, startForum, submitForm, TEST_OPTIONS } from "./support.js";
 
 const MARKUP = `</textarea>"><img src=x onerror=alert(1)><script>alert(1)</script> '; DROP TABLE events; -- é 👍`;
 const MARKUP_NAME = `"><b>Bob</b>`;
-
-/** Fills the inputs with these labels, presses a button in `scope`, and waits for the page that includes the event. */
-async function submitForm(page: Page, buttonName: string, inputs: Record<string, string> = {}, scope: Page | Locator = page) {
-  for (const [label, value] of Object.entries(inputs)) await page.getByLabel(label, { exact: true }).fill(value);
-  await Promise.all([page.waitForEvent("load"), scope.getByRole("button", { name: buttonName, exact: true }).click()]);
-}
-
-const readTexts = (page: Page, selector: string) => page.locator(selector).allTextContents();
 
 test("two users register, post, reply, vote, moderate and ban", TEST_OPTIONS, async (context) => {
   const [cluster, browser] = await Promise.all([startCluster(context), launchBrowser(context)]);
@@ -36,7 +27,7 @@ test("two users register, post, reply, vote, moderate and ban", TEST_OPTIONS, as
   await alice.getByRole("link", { name: MARKUP }).click();
   await alice.getByLabel("Your reply").fill("   ");
   await alice.getByRole("button", { name: "Reply" }).click();
-  await alice.getByText("Failed: the text is empty or too long").waitFor();
+  await alice.getByText("Failed: the text is empty").waitFor();
 
   await bob.goto(alice.url());
   await submitForm(bob, "Reply", { "Your reply": MARKUP });
@@ -50,7 +41,10 @@ test("two users register, post, reply, vote, moderate and ban", TEST_OPTIONS, as
 
   // The page of the banned user still has the form, so the replica must ignore the event.
   await submitForm(alice, "Ban");
-  await submitForm(bob, "Reply", { "Your reply": "During the ban" });
+  await bob.getByLabel("Your reply").fill("During the ban");
+  await bob.getByRole("button", { name: "Reply" }).click();
+  await bob.getByText("Failed: you are banned from this community").waitFor();
+  await bob.reload();
   assert.deepEqual(await readTexts(bob, ".notice"), ["You are banned from this community."]);
   await submitForm(alice, "Remove", {}, alice.locator(".replies"));
   await submitForm(alice, "Lift ban");

@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { DatabaseSync } from "@photostructure/sqlite";
-import { chromium } from "playwright-core";
+import { chromium, type Locator, type Page } from "playwright-core";
 import { type Account, Client, Federation } from "rampart-client";
 import { type Action, EVENT_KINDS } from "../src/actions.js";
 
@@ -30,13 +30,13 @@ export async function waitUntil(condition: () => boolean | Promise<boolean>): Pr
 }
 
 /** Starts four servers, which stop when the test ends. */
-export async function startCluster(context: TestContext) {
+export async function startCluster(context: TestContext, parameters: string[] = []) {
   const root = await mkdtemp(join(tmpdir(), "rampart-forum-"));
   const directory = join(root, "cluster");
   const options = "--servers 4 --day-seconds 3600 --day-iterations 10000 --parameter post_min_age=0 --parameter moderation_min_age=0 --detach --json";
   const policyKeyPath = join(root, "policy.key");
   const policyKey = /[0-9a-f]{64}/.exec(await runRampart("keygen", "--output", policyKeyPath, "--json"))![0];
-  const policy = ["--parameter", `erasure_policy.keys=["${policyKey}"]`];
+  const policy = [`erasure_policy.keys=["${policyKey}"]`, ...parameters].flatMap((parameter) => ["--parameter", parameter]);
   const { genesis, servers } = JSON.parse(await runRampart("cluster", "up", "--dir", directory, ...policy, ...options.split(" ")));
   context.after(() => runRampart("cluster", "down", "--dir", directory).then(() => rm(root, { recursive: true })));
   const urls: string[] = servers.map((server: { api_url: string }) => server.api_url);
@@ -80,3 +80,11 @@ export async function launchBrowser(context: TestContext) {
   context.after(() => browser.close());
   return browser;
 }
+
+/** Fills the inputs with these labels, presses a button in `scope`, and waits for the page that includes the event. */
+export async function submitForm(page: Page, buttonName: string, inputs: Record<string, string> = {}, scope: Page | Locator = page) {
+  for (const [label, value] of Object.entries(inputs)) await page.getByLabel(label, { exact: true }).fill(value);
+  await Promise.all([page.waitForEvent("load"), scope.getByRole("button", { name: buttonName, exact: true }).click()]);
+}
+
+export const readTexts = (page: Page, selector: string) => page.locator(selector).allTextContents();
