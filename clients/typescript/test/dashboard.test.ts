@@ -1,10 +1,13 @@
 // The server's dashboard in a real browser.
 
 import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { EventEntry } from "../src/index.js";
-import { openPage, runOnHome, startCluster, startTlsProxy, submitEvent, TEST_OPTIONS } from "./support.js";
+import { openPage, runOnHome, runRampart, startCluster, startTlsProxy, submitEvent, TEST_OPTIONS } from "./support.js";
 
 const MARKUP = `<img src=x onerror="document.title='injected'"><script>document.title='injected'</script> é`;
 const RIGHT_TO_LEFT_TEXT = `התחלה ${"של טקסט ארוך ".repeat(40)}סוף`;
@@ -60,15 +63,17 @@ test("dashboard follows a live server and keeps markup as text", TEST_OPTIONS, a
   assert.equal(await page.locator("#entries td.body *").count(), 0);
   assert.match(await page.title(), /\(index \d+\) · Rampart$/);
   await page.locator("#latency", { hasText: /ms$/ }).waitFor();
+  await page.locator("body:has(#margin-alert:empty) #members", { hasText: "4 of 4 present" }).waitFor();
 
   cluster.sendSignal(3, "SIGKILL");
-  await page.getByText("Disconnected: 3").waitFor();
+  await page.getByText("Disconnected: 3 (server-3)").waitFor();
   await page.getByText("3 of 4 present").waitFor();
+  await page.getByText("The next failure of a member can stop commits.").waitFor();
   assert.equal(await page.locator("#members-detail").innerText(), "further failures tolerated: 0\nno open proposal");
   assert.match(await page.locator("#disk").innerText(), /^[1-9][\d.]* [kM]?B of [1-9][\d.]* [GT]B$/);
   cluster.sendSignal(2, "SIGKILL");
   await page.locator("#state.no_quorum").waitFor();
-  await page.locator("#causes", { hasText: /too_few_peers for [1-9]\d* s: .* unreachable servers: 2, 3/ }).waitFor();
+  await page.locator("#causes", { hasText: /too_few_peers for [1-9]\d* s: .* unreachable servers: 2 \(server-2\), 3 \(server-3\)/ }).waitFor();
   assert.deepEqual(errors, []);
   assert.deepEqual([...origins], [url]);
   cluster.sendSignal(0, "SIGKILL");
@@ -318,4 +323,34 @@ test("dashboard describes dropped and withheld bodies", TEST_OPTIONS, async (con
   assert.deepEqual([fields.Body, fields["Body size"]], ["(6 bytes, withheld by this server)", "6 bytes"]);
   await page.locator("#entries td.body").nth(1).waitFor();
   assert.deepEqual(await page.locator("#entries td.body").allTextContents(), ["(8 bytes, not stored)", fields.Body]);
+});
+
+test("dashboard names the order of a body, and shows no order as a rejection", TEST_OPTIONS, async (context) => {
+  const keyDirectory = await mkdtemp(join(tmpdir(), "rampart-test-"));
+  context.after(() => rm(keyDirectory, { recursive: true }));
+  const keyPath = join(keyDirectory, "policy.key");
+  const policyKey = /[0-9a-f]{64}/.exec(await runRampart("keygen", "--output", keyPath, "--json"))![0];
+  const cluster = await startCluster(context, 3600, [`erasure_policy.keys=["${policyKey}"]`, "erasure_policy.grace_days=0"]);
+  const { id } = await submitEvent(cluster, 0, "post", "erased");
+  await runRampart("erasure", "approve", "--server", cluster.urls[0], "--key", keyPath, "--position", "1");
+  const page = await openPage(context);
+  await page.goto(`${cluster.urls[0]}/#${id}`);
+  await page.locator("#entries .verdict", { hasText: "enacted" }).waitFor();
+  for (const selector of ["dd", "#entries td.body"]) {
+    await page.locator(selector, { hasText: /^\(6 bytes, erased on all servers by the order enacted at position \d+\)$/ }).waitFor();
+  }
+  const rejectedVerdicts = await page.locator("#entries .rejected .verdict").allTextContents();
+  assert.deepEqual(rejectedVerdicts.filter((verdict) => ["approved", "enacted"].includes(verdict)), []);
+
+  await page.route("**/v1/proofs/inclusion*", (route) => route.fulfill({ status: 503, json: { message: "the disk fails" } }));
+  await page.locator("dd", { hasText: "not served, for an unknown reason" }).waitFor();
+});
+
+test("dashboard shows a removed server as removed", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context, 3600);
+  const page = await openPage(context);
+  await overrideFields(page, "status", { state: "catching_up", role: "removed", server_index: null });
+  await page.goto(cluster.urls[0]);
+  await page.locator("#identity", { hasText: "removed" }).waitFor();
+  await page.locator("#state.removed", { hasText: "removed" }).waitFor();
 });

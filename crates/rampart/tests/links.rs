@@ -124,7 +124,7 @@ fn the_status_names_a_distant_server_once_the_quorum_needs_it() {
 
         cluster.kill(2);
         let message = probe.wait_for_cause(CauseCode::SlowServers).message;
-        assert!(message.ends_with("late servers: 3"), "{message}");
+        assert!(message.ends_with("late servers: 3 (server-3)"), "{message}");
     });
 }
 

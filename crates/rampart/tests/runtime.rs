@@ -68,7 +68,9 @@ fn frozen_peers_end_the_quorum_until_they_resume() {
     let probe = Probe::new(&cluster, 0);
     probe.wait_for_state(ServerState::NoQuorum);
     let fetch_cause = || probe.wait_for_cause(CauseCode::TooFewPeers);
-    wait_until("the cause names the peers", || fetch_cause().message.ends_with("servers: 2, 3"));
+    wait_until("the cause names the peers", || {
+        fetch_cause().message.ends_with("servers: 2 (server-2), 3 (server-3)")
+    });
     wait_until("the cause has aged", || fetch_cause().age_ms >= 1000);
     assert_eq!(probe.read_metric(r#"cause{code="too_few_peers"}"#), 1.0);
     wait_until("the cause is logged", || cluster.read_log(0).contains("WARN this server reaches"));
@@ -90,7 +92,7 @@ fn swapped_peer_addresses_are_a_named_cause() {
         cluster.restart(index);
     }
     let cause = Probe::new(&cluster, 0).wait_for_cause(CauseCode::PeerIdentityMismatch);
-    assert!(cause.message.ends_with("peers[1] lacks the key of server 1"), "{cause}");
+    assert!(cause.message.ends_with("peers[1] lacks the key of server 1 (server-1)"), "{cause}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use rampart_core::{
     Timestamp,
     consensus::{Admission, ResumeCause},
 };
+use rampart_types::ServerIndex;
 use rampart_types::api::{CauseCode, Role, ServerState, UpstreamDiagnostics};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -77,6 +78,18 @@ struct Diagnosis<'a> {
 impl Diagnosis<'_> {
     fn add_cause(&mut self, code: CauseCode, message: impl Into<String>) {
         self.messages.entry(code).or_insert(message.into());
+    }
+
+    /// Returns the index and the name of a member. A removal shifts the later indexes.
+    fn describe_member(&self, index: ServerIndex) -> String {
+        match self.handle.get_configuration().members.get(index.as_usize()) {
+            Some(member) => format!("{index} ({})", member.name),
+            None => index.to_string(),
+        }
+    }
+
+    fn describe_members(&self, indexes: impl Iterator<Item = ServerIndex>) -> String {
+        format_list(&Vec::from_iter(indexes.map(|index| self.describe_member(index))))
     }
 
     fn check_stalls(&mut self) {
@@ -203,12 +216,15 @@ impl Diagnosis<'_> {
         let (failed, max_faulty_count) =
             (report.find_failed_members(self.handle), report.status.max_faulty_count);
         if !failed.is_empty() && 2 * failed.len() >= max_faulty_count {
-            let servers: Vec<_> = failed.iter().map(|server| server.to_string()).collect();
+            let effect = match failed.len() == max_faulty_count {
+                true => ", so the next failure can stop commits",
+                false => "",
+            };
             let message = format!(
                 "{} members are absent or excluded, or lack shards (servers {}), and the federation \
-                 tolerates {max_faulty_count}; see `rampart member list`",
-                servers.len(),
-                format_list(&servers)
+                 tolerates {max_faulty_count}{effect}; see `rampart member list`",
+                failed.len(),
+                self.describe_members(failed.iter())
             );
             self.add_cause(CauseCode::QuorumMarginLow, message);
         }
@@ -224,12 +240,11 @@ impl Diagnosis<'_> {
                     .into(),
             ),
             Some(ResumeCause::LostDisks(servers)) => {
-                let servers: Vec<_> = servers.iter().map(|server| server.to_string()).collect();
                 let message = format!(
                     "servers {} report lost or old disks, and the federation tolerates {}, so \
                      commits have stopped; for a data/ that was only moved, run `rampart \
                      confirm-intact`",
-                    format_list(&servers),
+                    self.describe_members(servers.iter()),
                     self.handle.get_configuration().get_committee().get_max_faulty()
                 );
                 (CauseCode::TooManyLostDisks, message)
@@ -339,22 +354,22 @@ impl Diagnosis<'_> {
         }
         let (mut protocols, mut identities, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
         for peer in self.handle.list_peers() {
-            let index = peer.index;
-            match peer.mismatch {
-                Some(PeerMismatch::Protocol(version)) => {
-                    protocols.push(format!("server {index} has {version}"));
+            let Some(mismatch) = peer.mismatch else { continue };
+            let (index, member) = (peer.index, self.describe_member(peer.index));
+            match mismatch {
+                PeerMismatch::Protocol(version) => {
+                    protocols.push(format!("server {member} has {version}"));
                 }
-                Some(PeerMismatch::Federation) => {
-                    identities.push(format!("server {index} has another genesis.json"));
+                PeerMismatch::Federation => {
+                    identities.push(format!("server {member} has another genesis.json"));
                 }
-                Some(PeerMismatch::Epoch(epoch)) => {
-                    epochs.push(format!("server {index} is in {epoch}"));
+                PeerMismatch::Epoch(epoch) => {
+                    epochs.push(format!("server {member} is in {epoch}"));
                 }
-                Some(PeerMismatch::Key) => {
+                PeerMismatch::Key => {
                     // The status is public, so it names no address.
-                    identities.push(format!("peers[{index}] lacks the key of server {index}"));
+                    identities.push(format!("peers[{index}] lacks the key of server {member}"));
                 }
-                None => {}
             }
         }
         if !protocols.is_empty() {
@@ -381,11 +396,10 @@ impl Diagnosis<'_> {
         {
             return;
         }
-        let servers = Vec::from_iter(lateness.limiting_authors.iter().map(|it| it.to_string()));
         let message = format!(
             "a round waits {} on average for the last vertex of its quorum; late servers: {}",
             format_duration(lateness.quorum),
-            format_list(&servers)
+            self.describe_members(lateness.limiting_authors.iter())
         );
         self.add_cause(CauseCode::SlowServers, message);
     }
@@ -529,7 +543,7 @@ impl Diagnosis<'_> {
         }
         let peers = self.handle.list_peers();
         let unreachable = peers.iter().filter(|peer| !peer.is_connected);
-        let unreachable: Vec<_> = unreachable.map(|peer| peer.index.to_string()).collect();
+        let unreachable: Vec<_> = unreachable.map(|peer| peer.index).collect();
         let advice = match unreachable.len() == peers.len() {
             true => {
                 "; if this server has moved, or all of those have moved or left, run `rampart member set-address --home HOME --server URL HOST:PORT` with any member's API"
@@ -541,7 +555,7 @@ impl Diagnosis<'_> {
             peers.len() - unreachable.len(),
             peers.len(),
             self.handle.count_peers().required_count,
-            format_list(&unreachable)
+            self.describe_members(unreachable.iter().copied())
         )
     }
 }

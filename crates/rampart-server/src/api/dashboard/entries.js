@@ -25,12 +25,31 @@ export function decodeBody(hex, maxByteCount = Infinity) {
   }
 }
 
-/** Describes the body of a stub. */
-export function describeAbsentBody({ body_length: byteCount }, verdict) {
-  return `(${formatNumber(byteCount)} bytes, ${verdict === "accepted" ? "withheld by this server" : "not stored"})`;
+const isRejection = (verdict) => !["accepted", "approved", "enacted"].includes(verdict);
+
+/** Says why a stub has no body. Only the server's proof tells an order from a local erasure. */
+async function fetchStubReason({ position, verdict }) {
+  if (isRejection(verdict)) return "not stored";
+  const proof = await fetchJson(`v1/proofs/inclusion?position=${position}`).catch(() => undefined);
+  if (!proof) return "not served, for an unknown reason";
+  if (!proof.order) return "withheld by this server";
+  const { verdict: stage, position: orderPosition } = proof.order.entry;
+  return `${stage === "enacted" ? "erased" : "withheld"} on all servers by the order ${stage} at position ${formatNumber(orderPosition)}`;
 }
 
-function createRow({ position, day, kind, id, event, verdict = "" }) {
+/** Returns `entry`, with a `stubText` if it has no body. */
+export async function explainStub(entry) {
+  if (entry?.event?.body !== null) return entry;
+  return { ...entry, stubText: `(${formatNumber(entry.event.body_length)} bytes, ${await fetchStubReason(entry)})` };
+}
+
+/** Returns up to `count` entries from `position` on, with the label of their page. */
+export async function fetchEntries(position, count) {
+  const page = await fetchJson(`v1/entries?from=${position}&limit=${count}`);
+  return { ...page, entries: await Promise.all(page.entries.map(explainStub)) };
+}
+
+function createRow({ position, day, kind, id, event, verdict = "", stubText }) {
   const createPrefixLink = (hex) => createLookupLink(hex, `${hex.slice(0, PREFIX_LENGTH)}…`);
   const body = event?.body ?? "";
   const cells = {
@@ -40,12 +59,12 @@ function createRow({ position, day, kind, id, event, verdict = "" }) {
     verdict,
     id: createPrefixLink(id),
     account: event ? createPrefixLink(event.account) : "",
-    body: event?.body === null ? describeAbsentBody(event, verdict) : decodeBody(body, MAX_PREVIEW_BYTES) ?? `(${formatNumber(body.length / 2)} bytes of binary data)`,
+    body: stubText ?? decodeBody(body, MAX_PREVIEW_BYTES) ?? `(${formatNumber(body.length / 2)} bytes of binary data)`,
   };
   const createCell = ([className, content]) => createElement("td", { className, dir: "auto" }, content ? [content] : []);
   const row = createElement("tr", {}, Object.entries(cells).map(createCell));
   row.classList.toggle("day-end", !event);
-  row.classList.toggle("rejected", Boolean(event) && verdict !== "accepted");
+  row.classList.toggle("rejected", Boolean(event) && isRejection(verdict));
   return row;
 }
 
@@ -67,7 +86,7 @@ export async function renderEntries(entries, isSameFederation) {
   for (;;) {
     const position = [...table.children].filter(isRetained).map(getRowPosition).find((position) => !entriesByPosition.has(position));
     if (position) {
-      entriesByPosition.set(position, (await fetchJson(`v1/entries?from=${position}&limit=1`)).entries[0]);
+      entriesByPosition.set(position, (await fetchEntries(position, 1)).entries[0]);
     } else if (table.querySelector("a:active")) {
       // Moving the row of a pressed link would lose the click.
       await new Promise((resolve) => setTimeout(resolve, PRESS_CHECK_INTERVAL_MS));

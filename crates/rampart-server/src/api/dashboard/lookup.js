@@ -2,7 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import { createElement, formatNumber, getElement, setText } from "./dom.js";
-import { createLookupLink, decodeBody, describeAbsentBody } from "./entries.js";
+import { createLookupLink, decodeBody, explainStub, fetchEntries } from "./entries.js";
 import { Poller } from "./poller.js";
 
 /** Repeats the open lookup. It is undefined without a query. */
@@ -10,13 +10,13 @@ let poller;
 /** The JSON of the displayed fields. Unchanged fields keep their elements, and so the selection and the focus. */
 let displayedFields;
 
-function listEntryFields({ position, day, kind, id, event, verdict, day_end: dayEnd }) {
+function listEntryFields({ position, day, kind, id, event, verdict, stubText, day_end: dayEnd }) {
   const fields = { Position: formatNumber(position), Day: formatNumber(day), Kind: kind, ID: id };
   if (!event) {
     const { proof_digest: proofDigest, quorum } = dayEnd.certificate;
     return { ...fields, "Proof digest": proofDigest, Signers: quorum.signers, Signature: quorum.signature, Coin: dayEnd.coin };
   }
-  const text = event.body === null ? describeAbsentBody(event, verdict) : decodeBody(event.body);
+  const text = stubText ?? decodeBody(event.body);
   return {
     ...fields,
     Verdict: verdict,
@@ -55,7 +55,7 @@ function fetchOptional(path) {
 async function resolveQuery(query) {
   if (/^[0-9a-f]{64}$/.test(query)) {
     const event = await fetchOptional(`v1/events/${query}`);
-    if (event.receipt) return ["Entry", event, listEntryFields(event.receipt.entry)];
+    if (event.receipt) return ["Entry", event, listEntryFields(await explainStub(event.receipt.entry))];
     const account = await fetchOptional(`v1/accounts/${query}`);
     if (account.account) return ["Account", account, listAccountFields(account)];
     if (event.first_indexed_position > 1) {
@@ -66,7 +66,7 @@ async function resolveQuery(query) {
   if (!/^\d+$/.test(query) || !Number.isSafeInteger(Number(query)) || Number(query) < 1) {
     throw new Error("expected a position from 1, or the 64 hex digits of an event ID or an account key");
   }
-  const page = await fetchJson(`v1/entries?from=${Number(query)}&limit=1`);
+  const page = await fetchEntries(Number(query), 1);
   return page.entries.length > 0 ? ["Entry", page, listEntryFields(page.entries[0])] : ["No entry has this position", page, {}];
 }
 

@@ -3,7 +3,7 @@
 import { fetchJson } from "./api.js";
 import { renderDag } from "./dag.js";
 import { formatDuration, getElement, setText } from "./dom.js";
-import { renderEntries } from "./entries.js";
+import { fetchEntries, renderEntries } from "./entries.js";
 import { installLookup, pollLookup, renderLookupFreshness } from "./lookup.js";
 import { renderEquivocations, renderLateServers, renderPeers, renderState, renderStatus, renderUpstreams } from "./panels.js";
 import { Poller } from "./poller.js";
@@ -54,7 +54,7 @@ const entries = new Poller(
     // A new cluster on this port can have other entries at the same positions.
     const isSameFederation = entries.reply?.federationId === federationId;
     // An erasure changes a body without changing the log's root, so each poll reads the entries.
-    const reply = await fetchJson(`v1/entries?from=${Math.max(1, position - ENTRY_COUNT + 1)}&limit=${ENTRY_COUNT}`);
+    const reply = await fetchEntries(Math.max(1, position - ENTRY_COUNT + 1), ENTRY_COUNT);
     await renderEntries(reply.entries, isSameFederation);
     return { ...reply, federationId };
   },

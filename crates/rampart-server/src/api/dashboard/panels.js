@@ -26,9 +26,17 @@ function describeFreshness({ staleness_ms: stalenessMs }) {
   return `has all that was saved ${stalenessMs < 10_000 ? `${formatNumber(stalenessMs)} ms` : formatDuration(stalenessMs)} ago`;
 }
 
-/** Renders the state and its causes. */
+/** Returns a warning while no further member may fail. The cause `quorum_margin_low` follows only after a minute. */
+function describeMargin({ state, membership }) {
+  const isExhausted = state === "current" && membership?.max_faulty_count > 0 && membership.fault_margin !== null && membership.fault_margin <= 0;
+  return isExhausted ? "The next failure of a member can stop commits." : "";
+}
+
+/** Renders the state and its causes. A server that has left the members does not catch up, whatever its label says. */
 export function renderState(status) {
-  const { state, causes } = status;
+  const { role, causes } = status;
+  const state = ["leaving", "removed"].includes(role) && status.state !== "halted" ? role : status.state;
+  setText("margin-alert", describeMargin(status));
   setText("state", state);
   setText("state-detail", describeFreshness(status));
   getElement("state").className = ["value", state, ...causes.map(({ severity }) => severity)].join(" ");
@@ -95,9 +103,10 @@ export function renderPeers({ peers, round, equivocators, server_index: ownIndex
   setText("peer-summary", `${connected} of ${total} connected · a quorum needs ${required}`);
 
   const lines = Object.entries(PEER_PROBLEMS).flatMap(([condition, caption]) => {
-    const indexes = servers.filter((server) => getCondition(server) === condition).map(({ index }) => index);
-    const omitted = indexes.length > MAX_NAMED_PEER_COUNT ? ` and ${indexes.length - MAX_NAMED_PEER_COUNT} more` : "";
-    return indexes.length > 0 ? [`${caption}: ${indexes.slice(0, MAX_NAMED_PEER_COUNT).join(", ")}${omitted}`] : [];
+    // An index alone is ambiguous, because a removal shifts the later ones.
+    const names = servers.filter((server) => getCondition(server) === condition).map(({ index, name }) => `${index} (${name})`);
+    const omitted = names.length > MAX_NAMED_PEER_COUNT ? ` and ${names.length - MAX_NAMED_PEER_COUNT} more` : "";
+    return names.length > 0 ? [`${caption}: ${names.slice(0, MAX_NAMED_PEER_COUNT).join(", ")}${omitted}`] : [];
   });
   setText("peer-problems", lines.join("\n"));
 }
