@@ -6,8 +6,8 @@ import * as z from "zod/mini";
 const ID = z.string().check(z.regex(/^[0-9a-f]{64}$/));
 const defineText = (minLength: number, maxLength: number) =>
   z.string().check(
-    // SQLite would end the text at a NUL.
-    z.overwrite((text) => text.trim().replaceAll("\0", "\uFFFD")),
+    // The first line keeps its indentation. SQLite would end the text at a NUL.
+    z.overwrite((text) => text.trimEnd().replace(/^\s*\n/, "").replaceAll("\0", "\uFFFD")),
     z.minLength(minLength, "is empty"),
     z.maxLength(maxLength, { error: ({ input }) => `has ${[...(input as string)].length} characters; the limit is ${maxLength}` }),
   );

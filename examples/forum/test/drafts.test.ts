@@ -85,8 +85,8 @@ test("the forum keeps users' text, and posts it once", TEST_OPTIONS, async (cont
     await page.getByRole("button", { name: "Reply" }).click();
     await page.getByText("Failed: the text has 5000 characters; the limit is 4000").waitFor();
     assert.equal((await getReplyInput(page).inputValue()).length, 5000);
-    await submitForm(page, "Reply", { "Your reply": `a\0${"👍".repeat(3998)}` });
-    assert.deepEqual(await readTexts(page, REPLY_TEXTS), [`a\uFFFD${"👍".repeat(3998)}`]);
+    await submitForm(page, "Reply", { "Your reply": ` a\0${"👍".repeat(3997)}` });
+    assert.deepEqual(await readTexts(page, REPLY_TEXTS), [` a\uFFFD${"👍".repeat(3997)}`]);
   });
 
   await runOnThread("forum-02: each tab's draft survives a vote, a reload and the tab", async (page, _, url) => {
