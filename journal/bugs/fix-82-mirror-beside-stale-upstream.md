@@ -4,5 +4,5 @@
 - **How it showed:** with an erasure policy, a mirror with the whole log answered 503 from 60 s after one of its two upstreams had lost its quorum.
 - **Cause:** reads waited until the mirror had the position of each connected upstream, but only `current` ones had theirs recorded.
 - **Fix:** every reply's position is recorded. Only `current` ones count toward freshness.
-- **Test:** `an_upstream_without_a_quorum_delays_reads_only_while_it_is_ahead`.
+- **Test:** `an_upstream_without_a_quorum_delays_no_read_beside_a_current_one`, since a [later change](../unconfirmed-reads.md) of the rule.
 - **Cost:** none.

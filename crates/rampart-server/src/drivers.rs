@@ -378,8 +378,9 @@ impl Drivers {
         home: crate::Home,
         erasure_watcher: &mut ErasureWatcher,
     ) -> Result<()> {
-        let mut plan_cleaner = PlanCleaner::new(home.clone(), self.handle.get_federation().id);
-        let mut order_recorder = crate::home::OrderRecorder::open(home)?;
+        let federation_id = self.handle.get_federation().id;
+        let mut plan_cleaner = PlanCleaner::new(home.clone(), federation_id);
+        let mut order_recorder = crate::home::OrderRecorder::open(home, federation_id)?;
         let mut scrubber = maintenance.create_scrubber();
         let mut indexer = maintenance.create_filter_indexer();
         while !self.is_stopped.load(Relaxed) {
@@ -390,6 +391,10 @@ impl Drivers {
             if let Err(error) = plan_cleaner.remove_bodies(self.handle.get_log_reader()) {
                 tracing::warn!("{error:#}; it may have an erased body, so delete it");
             }
+            let has_cleaned = order_recorder.remove_archived_bodies().unwrap_or_else(|error| {
+                tracing::warn!("{error:#}; it may have an erased body, so delete it");
+                true
+            });
             let has_indexed = indexer.run_step(read_clock()).unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot build an index of filtered reads");
                 false
@@ -401,6 +406,7 @@ impl Drivers {
             if !maintenance.run_step().context("cannot maintain the log")?
                 && !has_scrubbed
                 && !has_indexed
+                && !has_cleaned
             {
                 maintenance.wait_for_work(MAINTENANCE_IDLE_TIMEOUT);
             }

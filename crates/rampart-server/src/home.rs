@@ -16,6 +16,7 @@
 //! | `data/` | the write-ahead log and the ledger |
 
 mod addresses;
+mod archived;
 mod erased;
 mod keyring;
 mod migration;

@@ -69,6 +69,8 @@ pub struct ConfigurationSwitch {
     has_confirmed_disk: bool,
     /// No process with this server's keys has signed in a configuration after this one.
     unsigned_number: Option<ConfigurationNumber>,
+    /// The configuration of the last [`LedgerReport::Left`].
+    left_number: Option<ConfigurationNumber>,
     /// The end of the durable log.
     head: Option<CertifiedState>,
     /// The configuration after `head`, if it is known and not configuration 0.
@@ -131,6 +133,7 @@ impl ConfigurationSwitch {
             is_disk_copy,
             has_confirmed_disk: false,
             unsigned_number: None,
+            left_number: None,
             head,
             head_number: None,
             next_member: None,
@@ -182,6 +185,7 @@ impl ConfigurationSwitch {
             LedgerReport::Records(events) => self.record_bytes += count_bytes(events),
             LedgerReport::Member(member) => self.next_member = Some(member.clone()),
             LedgerReport::Unsigned(number) => self.unsigned_number = Some(*number),
+            LedgerReport::Left(number) => self.left_number = Some(*number),
             LedgerReport::Certified(head) => self.advance_head(now, head),
             LedgerReport::Configuration { head, configuration } => {
                 self.head_number = Some(configuration.number);
@@ -253,12 +257,20 @@ impl ConfigurationSwitch {
     fn advance_switch(&mut self, now: Timestamp) {
         let member_number =
             self.next_member.as_ref().map(|it| it.context.federation.configuration.number);
-        let number = member_number
-            .filter(|it| Some(*it) == self.head_number && self.is_head_live() && !self.is_writing);
+        // A server that has left takes the same steps, but starts no machine.
+        let has_left = self.left_number == self.head_number;
+        let number = self.head_number.filter(|_| {
+            (has_left || member_number == self.head_number)
+                && self.is_head_live()
+                && !self.is_writing
+        });
         let (Phase::Stopped(wal), Some(number)) = (&mut self.phase, number) else { return };
         // A damaged log can end before the configuration of the write-ahead log.
         if wal.get_configuration_number() >= number {
-            if wal.get_configuration_number() == number && self.verification_job_count == 0 {
+            if wal.get_configuration_number() == number
+                && self.verification_job_count == 0
+                && !has_left
+            {
                 let wal = std::mem::take(wal);
                 self.start_machine(wal, now);
             }
@@ -268,14 +280,18 @@ impl ConfigurationSwitch {
             // They would otherwise become the first records of the new write-ahead log.
             WalWrite::default()
         } else {
-            let is_unsigned = self.unsigned_number.take().is_some_and(|it| it < number);
+            let is_unsigned =
+                self.unsigned_number.take_if(|_| !has_left).is_some_and(|it| it < number);
             self.has_confirmed_disk |= is_unsigned;
             self.is_disk_copy &= !is_unsigned;
             let is_recovering = wal.get_signing_state().1 && !is_unsigned;
             let mut write =
                 WalWrite::start_dag(self.federation.epoch.add_configuration(number), is_recovering);
-            let member = self.next_member.as_ref().expect("it has the number");
-            write.records.extend(std::mem::take(&mut self.exclusions).into_records(&member.peers));
+            if let Some(member) = self.next_member.as_ref().filter(|_| !has_left) {
+                write
+                    .records
+                    .extend(std::mem::take(&mut self.exclusions).into_records(&member.peers));
+            }
             *wal = WalContents { records: write.records.clone(), is_incomplete: false };
             write
         };

@@ -84,6 +84,8 @@ pub enum LedgerInput {
     ReadStripe(Position),
     /// Asks the peers for the transition after the chain. The caller limits the rate.
     CheckChain,
+    /// Asks the members whether their logs are longer. The caller limits the rate.
+    CheckHeads,
     /// The result of [`LedgerJob::run`]. Jobs may complete in any order, and none may be dropped.
     JobCompleted(LedgerJobResult),
 }
@@ -171,6 +173,8 @@ pub struct LedgerStatus {
     pub download_progress_at: Option<crate::Timestamp>,
     /// When a peer last answered that it has no transition after the chain.
     pub chain_confirmed_at: Option<crate::Timestamp>,
+    /// The latest time at which, by [`LedgerInput::CheckHeads`], no more was saved than is served now.
+    pub head_confirmed_at: Option<crate::Timestamp>,
     /// Whether commits wait for the replay set to be read from the log.
     pub is_rebuilding_replay_set: bool,
     /// Whether this member still derives or recovers its share of the active coin (M6).

@@ -57,6 +57,7 @@ pub(super) struct Log {
     head: LogHead,
     /// The day of the last synced block.
     served_day: Day,
+    served_size: Position,
     executor: Executor,
     /// Has the control state at `head`.
     pub control: ControlTracker,
@@ -119,6 +120,7 @@ impl Log {
             store,
             head,
             served_day: head.day,
+            served_size: head.log_size,
             executor,
             is_executing: true,
             queued_commits: VecDeque::new(),
@@ -186,6 +188,10 @@ impl Log {
 
     pub fn get_served_day(&self) -> Day {
         self.served_day
+    }
+
+    pub fn get_served_size(&self) -> Position {
+        self.served_size
     }
 
     /// Returns the Merkle frontier of the stored log.
@@ -576,7 +582,8 @@ impl Log {
     pub fn complete_sync(&mut self, effects: &mut Effects) -> Result<(), HaltReason> {
         self.store.complete_sync()?;
         let last = self.syncing_blocks.last().expect("an fsync covers at least one block");
-        self.served_day = LogHead::from(&last.block.state).day;
+        LogHead { day: self.served_day, log_size: self.served_size, .. } =
+            (&last.block.state).into();
         let head = Box::new(last.block.state.clone());
         if let Some(control_state) = self.syncing_control_state.take() {
             self.report_configuration(&head, &control_state, effects)?;

@@ -8,6 +8,7 @@ use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorde
 use super::effects::Effects;
 use super::evidence::EvidenceTracker;
 use super::fork_detector::ForkDetector;
+use super::head_survey::HeadSurvey;
 use super::history::History;
 use super::job::WorkResult;
 use super::joining::Joining;
@@ -47,6 +48,7 @@ pub struct Ledger {
     chain: ChainFetcher,
     membership: Membership,
     heads: members::HeadPoller,
+    head_survey: HeadSurvey,
     request_timeout: Duration,
     repair: Repair,
     body_fetcher: BodyFetcher,
@@ -125,6 +127,7 @@ impl Ledger {
             chain,
             membership: Membership::new(context.clone(), &config, seed),
             heads: Default::default(),
+            head_survey: HeadSurvey::new(member_id),
             request_timeout: config.request_timeout,
             record_writer: RecordWriter::default(),
             sources: Sources::new(peers, &config, source_seed),
@@ -203,6 +206,10 @@ impl Ledger {
             }
             LedgerInput::ReadStripe(position) => self.history.start_read(position, effects.now),
             LedgerInput::CheckChain => self.chain.request_next_transition(&self.sources, effects),
+            LedgerInput::CheckHeads => {
+                let members = self.sources.get_reachable() & self.sources.members;
+                self.head_survey.request_heads(members, effects)
+            }
             LedgerInput::JobCompleted(result) => match result.0 {
                 WorkResult::Chain(prover) => self.current_day.handle_job_result(prover),
                 WorkResult::Recomputation(prover) => {
@@ -265,6 +272,10 @@ impl Ledger {
             LedgerMessage::Head(state) => {
                 let is_current = self.observe_certificate(sender, &state.certificate)?;
                 self.complete_head_request(sender);
+                // No reply outweighs a verified certificate.
+                let target = self.catch_up.get_target().map(|it| it.log_size).unwrap_or_default();
+                let log_size = state.certificate.checkpoint.log_size.max(target);
+                self.head_survey.record_log_size(sender, log_size);
                 is_current
             }
             LedgerMessage::SealingState(state) => {
@@ -530,6 +541,11 @@ impl Ledger {
         if had_target != catch_up_target.is_some() {
             self.download_progress_at = Some(self.effects.now);
         }
+        let (directory, reachable) =
+            (self.membership.get_directory(), self.sources.get_reachable());
+        if self.head_survey.confirm_log(self.log.get_served_size(), directory, reachable) {
+            self.next_status_at = self.effects.now;
+        }
         let status = LedgerStatus {
             day_progress: DayProgress {
                 day: self.current_day.get_day(),
@@ -542,6 +558,7 @@ impl Ledger {
             catch_up_target,
             download_progress_at: self.download_progress_at,
             chain_confirmed_at: self.chain_confirmed_at,
+            head_confirmed_at: self.head_survey.get_confirmed_time(),
             is_rebuilding_replay_set: self.log.is_rebuilding_replay_set(),
             is_share_missing: self
                 .log

@@ -11,6 +11,7 @@ mod evidence;
 mod executor;
 mod fork_detector;
 mod halt;
+mod head_survey;
 mod history;
 mod interface;
 mod job;

@@ -97,4 +97,7 @@ pub enum LedgerReport {
     /// The log was in this configuration after the start of this process, and this server is no member of
     /// it. So no earlier process has signed in a later one (M8).
     Unsigned(ConfigurationNumber),
+    /// This server has left before this configuration of its log, which has an erasure policy. No later
+    /// DAG will replace the batches in its write-ahead log (E5).
+    Left(ConfigurationNumber),
 }

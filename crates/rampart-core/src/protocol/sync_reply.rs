@@ -11,7 +11,8 @@ pub enum SyncReply {
     Head {
         /// `None` before the first commit.
         certificate: Option<Box<CommitCertificate>>,
-        /// The log holds everything that was saved this long before the reply.
+        /// The log holds everything that was saved this long before the reply. Unless the label is
+        /// `current`, that rests on fewer servers, and only decides whether bodies are served (E4).
         staleness_ms: Option<u64>,
         /// The time for which the server has held the request.
         wait_ms: u64,

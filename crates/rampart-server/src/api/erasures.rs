@@ -1,96 +1,14 @@
-//! `GET /v1/erasures` and `/v1/proofs/orders`, and the check that this server knows the orders (E2, E4).
+//! `GET /v1/erasures` and `/v1/proofs/orders` (E2).
 
 use super::reply::ApiResult;
 use super::request::{self, Request};
 use super::{Api, read_pool::LOOKUP_COST, snapshot::Snapshot};
-use crate::read_clock;
-use rampart_core::Timestamp;
-use rampart_core::ledger::{LedgerInput, StoreError, control::ControlState};
+use rampart_core::ledger::StoreError;
 use rampart_storage::LogReader;
-use rampart_types::api::{
-    ErasuresReply, ErrorCode, ErrorReply, JsonEntry, OrderProof, OrderProofsReply, ServerState,
-};
-use rampart_types::{
-    BodyPolicy, ConfigurationChain, ERASURE_POLICY_PREFIX, Entry, MAX_PROVEN_ORDER_COUNT, Position,
-};
+use rampart_types::api::{ErasuresReply, JsonEntry, OrderProof, OrderProofsReply};
+use rampart_types::{BodyPolicy, Entry, MAX_PROVEN_ORDER_COUNT, Position};
 use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
-
-/// The time after a start in which peers can still tell the server that it is behind.
-const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
-/// It is shorter, because it also delays a federation that never sets a policy.
-const FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY: Duration = Duration::from_secs(2);
-const CHAIN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The time after an approval from which no server may serve the body (E4).
-const MAX_ORDER_DELAY: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Delays or refuses a read of bodies while the server is about to learn of the orders that it has
-/// missed. A server that no peer can update serves its stored log.
-pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
-    let (handle, requested_at) = (&api.handle, Instant::now());
-    loop {
-        let (view, state) = (handle.get_view(), handle.get_control_state());
-        if view.label.state == ServerState::Halted
-            || view.staleness.is_some_and(|age| age <= MAX_ORDER_DELAY) && state.is_some()
-        {
-            return Ok(());
-        }
-        // The chain is read second, so that it includes all that `status` confirms.
-        let (status, now) = (handle.get_ledger_status(), read_clock());
-        // A mirror that follows a minority of its upstreams always downloads, and is never fresh.
-        let confirmed_at = handle.0.upstreams.table.lock().find_time_confirmed_by_connected();
-        if state.is_some() && confirmed_at.is_some_and(|time| now <= time + MAX_ORDER_DELAY) {
-            return Ok(());
-        }
-        let has_peers = handle.count_peers().connected_count > 0;
-        // A download continues between two targets, and a saturated link can lose all peers briefly.
-        let has_source = has_peers && status.catch_up_target.is_some();
-        let inactivity_timeout = if has_source { MAX_ORDER_DELAY } else { FIRST_CONTACT_TIMEOUT };
-        let is_downloading = state.is_some()
-            && status.download_progress_at.is_some_and(|time| now < time + inactivity_timeout);
-        let deadline = if state.is_none_or(|it| may_have_policy(&it, &handle.get_chain())) {
-            api.started_at + FIRST_CONTACT_TIMEOUT
-        } else {
-            let confirmation_age = status.chain_confirmed_at.map(|time| now.saturating_sub(time));
-            if has_peers && confirmation_age.is_none_or(|age| age > MAX_ORDER_DELAY / 2) {
-                check_chain(api, now);
-            }
-            if confirmation_age.is_some_and(|age| age <= MAX_ORDER_DELAY) {
-                return Ok(());
-            }
-            match is_downloading {
-                // The answer queues behind the download's replies.
-                true => requested_at + FIRST_CONTACT_TIMEOUT,
-                false => api.started_at + FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY,
-            }
-        };
-        if Instant::now() >= deadline {
-            let message = "this server is downloading the log, which may have erasure orders";
-            return match is_downloading {
-                true => Err(ErrorReply::new(ErrorCode::Unavailable, message)),
-                false => Ok(()),
-            };
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// Returns whether `state` has an erasure policy, or a later transition of `chain` changes it.
-fn may_have_policy(state: &ControlState, chain: &ConfigurationChain) -> bool {
-    let transitions = chain.list_transitions_after(state.get_configuration().number);
-    let mut names = transitions.iter().flat_map(|it| it.change.parameters.keys());
-    state.get_erasure_policy().is_some() || names.any(|it| it.starts_with(ERASURE_POLICY_PREFIX))
-}
-
-fn check_chain(api: &Api, now: Timestamp) {
-    let mut next_check_at = api.next_chain_check_at.lock();
-    if now >= *next_check_at {
-        *next_check_at = now + CHAIN_CHECK_INTERVAL;
-        api.handle.0.inboxes.ledger.push(LedgerInput::CheckChain.into());
-    }
-}
+use std::sync::Arc;
 
 pub(super) async fn get_erasures(api: &Arc<Api>, request: &Request) -> ApiResult {
     let snapshot = Snapshot::capture(&api.handle);

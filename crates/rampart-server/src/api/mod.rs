@@ -18,6 +18,7 @@ mod live_window;
 mod member_monitor;
 mod membership;
 mod metrics;
+mod order_gate;
 mod outcome_channel;
 mod pages;
 mod pending;
@@ -143,6 +144,7 @@ pub async fn serve(
         member_monitor::monitor_members(&api.handle, &home).map(Ok),
         control::resubmit_pending_events(&api).map(Ok),
         sync::relay_submissions(&api).map(Ok),
+        order_gate::confirm_log(&api.handle).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(
             &api,

@@ -4,8 +4,8 @@ use super::reply::{self, ApiResult, Headers, Reply};
 use super::request::{Request, RequestHead};
 use super::shares::RequestClass;
 use super::{
-    Api, dashboard, erasures, events, evidence, membership, metrics, pages, reads, status, stream,
-    stripes, sync,
+    Api, dashboard, erasures, events, evidence, membership, metrics, order_gate, pages, reads,
+    status, stream, stripes, sync,
 };
 use http::{Method, Uri};
 use rampart_types::api::{
@@ -116,8 +116,8 @@ impl Route {
         )
     }
 
-    /// Returns whether a reply can have bodies that the request has not supplied. A mirror's `Sync`
-    /// also proves its freshness, and a mirror applies the orders itself.
+    /// Returns whether a reply can have bodies that the request has not supplied. For `Sync`
+    /// that depends on its message, which the handler checks.
     fn has_bodies(self) -> bool {
         use Route::*;
         matches!(self, Event | Entries | EntryStream | InclusionProof | Stripe)
@@ -163,7 +163,7 @@ pub(super) async fn run_handler(api: &Arc<Api>, request: &mut Request) -> ApiRes
         request.head.parse_query::<NoParameters>()?;
     }
     if request.route.has_bodies() {
-        erasures::wait_for_orders(api).await?;
+        order_gate::wait_for_orders(api).await?;
     }
     match request.route {
         Route::Submission => events::submit_events(api, request).await,

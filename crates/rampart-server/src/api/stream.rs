@@ -201,6 +201,9 @@ impl Cursor {
     /// Returns the next items and the cursor after them, or `None` at the end of the served log.
     async fn read_items(self, api: Arc<Api>, lease: Arc<Lease>) -> ReadResult {
         let view = api.handle.get_view();
+        if self.get_next_position().is_some_and(|it| it <= view.label.committed_position) {
+            super::order_gate::wait_for_orders(&api).await?;
+        }
         match (self, view.certificate) {
             (Self::Entries { next_position, cache }, _)
                 if next_position <= view.label.committed_position =>

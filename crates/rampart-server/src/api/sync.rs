@@ -3,11 +3,11 @@
 use super::reply::{self, ApiResult};
 use super::request::{self, Request, RequestHead, build_request_error};
 use super::shares::RequestClass;
-use super::{Api, snapshot::Snapshot};
+use super::{Api, order_gate, snapshot::Snapshot};
 use rampart_core::ledger::answer_mirror;
 use rampart_core::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES, Payload, SyncReply};
 use rampart_storage::LogReader;
-use rampart_types::{Position, encode};
+use rampart_types::{Position, api::ServerState, encode};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -48,6 +48,12 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
     }
     let message: LedgerMessage = borsh::from_slice(&body)
         .map_err(|error| build_request_error(format!("request body is no message: {error}")))?;
+    if let LedgerMessage::Request(
+        DataRequest::Entries(_) | DataRequest::OldEntries(_) | DataRequest::UnverifiedEntries(_),
+    ) = message
+    {
+        order_gate::wait_for_orders(api).await?;
+    }
     // The message selects the threads, so that a false `from` cannot give history a higher priority.
     let (class, entry_count) = match message {
         LedgerMessage::Request(DataRequest::Head) => (RequestClass::LivePage, 0),
@@ -83,14 +89,19 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
 
 /// Replies once the log reaches `position`, or else after `wait`.
 async fn wait_for_head(api: &Api, position: Position, wait: Duration) -> reply::Reply {
-    let started_at = Instant::now();
+    let (started_at, confirmed_at) = (Instant::now(), order_gate::find_confirmed_time(&api.handle));
     let snapshot = Snapshot::capture_at(&api.handle, position, wait).await;
     // The order and the rounding of both times understate the freshness, so a cycle of mirrors ages.
     let wait_ms = started_at.elapsed().as_millis() as u64;
-    let staleness_ms = snapshot.get_staleness().map(|staleness| staleness.as_millis() as u64 + 1);
+    let label = snapshot.get_label();
+    let staleness = match label.state {
+        ServerState::Current => snapshot.get_staleness(),
+        _ => confirmed_at.map(|time| crate::read_clock().saturating_sub(time)),
+    };
+    let staleness_ms = staleness.map(|staleness| staleness.as_millis() as u64 + 1);
     let certificate = snapshot.certificate.as_deref().cloned().map(Box::new);
     let body = encode(&SyncReply::Head { certificate, staleness_ms, wait_ms });
-    reply::build_reply(snapshot.get_label(), SYNC_MEDIA_TYPE, body)
+    reply::build_reply(label, SYNC_MEDIA_TYPE, body)
 }
 
 /// Passes a mirror's admitted events to its upstreams.

@@ -9,8 +9,9 @@ use std::{collections::VecDeque, time::Duration};
 struct Claim {
     position: Position,
     complete_until: Timestamp,
-    /// If `false`, the claim covers only that upstream's own log.
+    /// If `false`, the claim does not count toward the mirror's freshness.
     is_current: bool,
+    received_at: Timestamp,
 }
 
 /// The state of one upstream.
@@ -69,13 +70,13 @@ impl UpstreamTable {
     ) {
         let state = &mut self.states[index];
         (state.label, state.error, state.replied_at) = (Some(label), None, now);
-        state.claims.retain(|claim| claim.complete_until + self.freshness_bound >= now);
-        let complete_until = complete_until.filter(|_| label.state == ServerState::Current);
-        state.claims.push_back(Claim {
+        state.claims.retain(|claim| claim.received_at + self.freshness_bound >= now);
+        state.claims.extend(complete_until.map(|time| Claim {
             position: label.committed_position,
-            complete_until: complete_until.map_or(now, |time| time.min(now)),
-            is_current: complete_until.is_some(),
-        });
+            complete_until: time.min(now),
+            is_current: label.state == ServerState::Current,
+            received_at: now,
+        }));
     }
 
     pub(super) fn record_error(&mut self, index: usize, error: String) {
@@ -108,9 +109,12 @@ impl UpstreamTable {
         times[times.len() - upstream_count]
     }
 
-    /// Returns the latest time at which no connected upstream had more than the mirror has now.
+    /// Returns the latest time before which the mirror's log is complete, by the claims in any state of
+    /// as many upstreams as half of the connected ones. Each claim has an age, so a cycle of mirrors ages.
     pub fn find_time_confirmed_by_connected(&self) -> Option<Timestamp> {
-        self.states.iter().filter(|it| it.label.is_some()).map(|it| it.reached_at).min()?
+        let mut times: Vec<_> = self.states.iter().map(|state| state.reached_at).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(self.count_upstreams().connected_count.saturating_sub(1) / 2)?
     }
 
     pub(super) fn record_relay_failure(&mut self, index: usize, now: Timestamp) {
@@ -177,26 +181,38 @@ mod tests {
     }
 
     #[test]
-    fn a_minority_confirms_the_log_until_a_further_upstream_is_ahead() {
+    fn a_minority_confirms_the_log_until_most_connected_upstreams_are_ahead() {
         let mut table = UpstreamTable::new(5, BOUND);
         assert_eq!(table.find_time_confirmed_by_connected(), None);
         record_claim(&mut table, 0, 10, 1);
         assert_eq!(confirm_claims(&mut table, 10), None);
         assert_eq!(table.find_time_confirmed_by_connected(), Some(Duration::from_secs(1)));
-        record_claim(&mut table, 1, 20, 2);
+        (1..3).for_each(|index| record_claim(&mut table, index, 20, 2));
         assert_eq!(table.find_time_confirmed_by_connected(), None);
     }
 
     #[test]
-    fn an_upstream_without_a_quorum_delays_reads_only_while_it_is_ahead() {
+    fn an_upstream_that_is_not_current_confirms_only_the_time_that_it_has_confirmed() {
+        let (mut table, now) = (UpstreamTable::new(1, BOUND), Duration::from_secs(99));
+        let state = ServerState::CatchingUp;
+        let label = Label { committed_position: Position(10), day: Default::default(), state };
+        for complete_until in [None, Some(Duration::from_secs(2))] {
+            table.record_reply(0, label, complete_until, now);
+            assert_eq!(confirm_claims(&mut table, 10), None);
+            assert_eq!(table.find_time_confirmed_by_connected(), complete_until);
+        }
+    }
+
+    #[test]
+    fn an_upstream_without_a_quorum_delays_no_read_beside_a_current_one() {
         let (mut table, time) = (UpstreamTable::new(2, BOUND), Duration::from_secs(2));
         record_claim(&mut table, 0, 10, 2);
         let state = ServerState::NoQuorum;
-        let label = Label { committed_position: Position(11), day: Default::default(), state };
+        let label = Label { committed_position: Position(9), day: Default::default(), state };
         table.record_reply(1, label, Some(Duration::ZERO), time);
+        assert_eq!(confirm_claims(&mut table, 9), None);
+        assert_eq!(table.find_time_confirmed_by_connected(), Some(Duration::ZERO));
         assert_eq!(confirm_claims(&mut table, 10), None);
-        assert_eq!(table.find_time_confirmed_by_connected(), None);
-        assert_eq!(confirm_claims(&mut table, 11), None);
         assert_eq!(table.find_time_confirmed_by_connected(), Some(time));
     }
 

@@ -8,7 +8,7 @@ mod group;
 mod parity;
 mod recovery;
 
-use crate::{Disk, DiskFile};
+use crate::{Disk, DiskFile, unreadable_pages::PAGE_BYTES};
 use group::{GroupHeader, encode_group, encode_marker};
 use rampart_core::ledger::StoreError;
 use rampart_core::protocol::{WalContents, WalRecord, WalWrite};
@@ -45,6 +45,9 @@ pub struct Wal {
     pub(crate) erasure_flag: Arc<AtomicBool>,
     /// The file of a segment that starts before this group is truncated instead of recycled.
     first_clean_sequence: u64,
+    /// Whether `erasure_flag` was ever set. A late batch can bring an erased body back, so no pruned
+    /// bytes may then outlast the next use of their file, and no file may stay unused.
+    has_erasures: bool,
 }
 
 struct Segment {
@@ -123,7 +126,10 @@ impl Wal {
         let Some(prune_round) = prune_round else {
             return self.write_group(records, is_incomplete);
         };
-        if self.erasure_flag.swap(false, Ordering::SeqCst) {
+        let has_new_erasure = self.erasure_flag.swap(false, Ordering::SeqCst);
+        self.has_erasures |= has_new_erasure;
+        // The write that ends a DAG can be the last one.
+        if has_new_erasure || prune_round == Round(u64::MAX) {
             self.first_clean_sequence = self.next_sequence;
             for file_index in std::mem::take(&mut self.recycled_files) {
                 self.truncate_file(file_index)?;
@@ -141,12 +147,16 @@ impl Wal {
         };
         self.start_segment(file_index, !pruned_files.is_empty())?;
         self.write_group(records, is_incomplete)?;
+        let max_recycled_count = if self.has_erasures { 1 } else { MAX_RECYCLED_FILE_COUNT };
         for (file_index, is_clean) in pruned_files {
-            if is_clean && self.recycled_files.len() < MAX_RECYCLED_FILE_COUNT {
+            if is_clean && self.recycled_files.len() < max_recycled_count {
                 self.recycled_files.push(file_index);
             } else {
                 self.truncate_file(file_index)?;
             }
+        }
+        if let Some(previous) = self.segments.iter().nth_back(1).filter(|_| self.has_erasures) {
+            self.shrink_file(previous.file_index, previous.length + PAGE_BYTES as u64)?;
         }
         self.shrink_files()
     }
@@ -162,13 +172,12 @@ impl Wal {
         let segment_length = self.segments.iter().map(|segment| segment.length).max();
         let max_length = MAX_FILE_LENGTH_FACTOR * segment_length.unwrap_or(0);
         let used_files = self.segments.iter().map(|segment| &segment.file_index);
-        for &file_index in used_files.chain(&self.recycled_files) {
-            let file = self.disk.open_file(&format_file_name(file_index))?;
-            if file.get_length()? > max_length {
-                file.set_length(max_length)?;
-            }
-        }
-        Ok(())
+        used_files.chain(&self.recycled_files).try_for_each(|it| self.shrink_file(*it, max_length))
+    }
+
+    fn shrink_file(&self, file_index: u32, max_length: u64) -> io::Result<()> {
+        let file = self.disk.open_file(&format_file_name(file_index))?;
+        if file.get_length()? > max_length { file.set_length(max_length) } else { Ok(()) }
     }
 
     /// Also ensures that the next segment's file exists already. Earlier groups then count that

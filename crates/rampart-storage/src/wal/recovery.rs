@@ -93,6 +93,7 @@ impl Wal {
             failure: None,
             erasure_flag: Arc::default(),
             first_clean_sequence: 0,
+            has_erasures: false,
         };
         match intact_groups.last() {
             Some(group) if is_incomplete == last.is_incomplete => {

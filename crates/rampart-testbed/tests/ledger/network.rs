@@ -326,7 +326,8 @@ impl Network {
                 | LedgerReport::Member(_)
                 | LedgerReport::KeysRetiring
                 | LedgerReport::Records(_)
-                | LedgerReport::Unsigned(_),
+                | LedgerReport::Unsigned(_)
+                | LedgerReport::Left(_),
             )
             | LedgerOutput::Chain(_)
             | LedgerOutput::Peers(_) => {}

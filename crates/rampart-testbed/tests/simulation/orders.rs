@@ -318,7 +318,6 @@ fn an_erased_body_leaves_the_write_ahead_log_of_a_follower() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue doc-05")]
 fn an_erased_body_leaves_the_disk_of_a_removed_server() {
     let mut scenario = create_scenario(5);
     scenario.member_changes = Some(MemberChanges::new(5));
@@ -327,10 +326,13 @@ fn an_erased_body_leaves_the_disk_of_a_removed_server() {
     parameters.gc_depth = 200;
     let name = find_copy_after_leaving(scenario, ServerIndex(4), |simulation| {
         simulation.change_members(build_set(0..4));
-        Ok(simulation.run_until("the change is activated", |it| it.get_members().len() == 4)?)
+        Ok(simulation.run_until("server 4 knows that it is removed", |it| {
+            let own_id = it.get_checker().get_control_state().get_former_members().keys().next();
+            let state = it.get_view(ServerIndex(4)).and_then(|it| it.control_state.as_ref());
+            state.zip(own_id).is_some_and(|(state, id)| state.is_removed(id))
+        })?)
     });
-    let name = name.unwrap();
-    assert!(name.is_none(), "known issue doc-05: {name:?} has the body");
+    assert_eq!(name.unwrap(), None);
 }
 
 /// Removes one of five members during a backlog of seals. Returns the number of segments that are

@@ -9,7 +9,7 @@ use rampart_storage::{
     AccountFile, Disk, OpenError, Wal, initialize_data_directory, open_log_read_only,
 };
 use rampart_testbed::memory_disk::MemoryDisk;
-use rampart_types::{Epoch, Round};
+use rampart_types::{Epoch, EventId, Position, Round};
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 const SEGMENT_ROUND_COUNT: u64 = 4;
@@ -372,4 +372,28 @@ fn pruned_burst_costs_a_start_no_reads_and_no_disk_space() {
         byte_count <= 3 * baseline_count,
         "{byte_count} B, and {baseline_count} B without a burst"
     );
+}
+
+#[test]
+fn body_that_returns_after_its_erasure_does_not_outlast_the_next_use_of_its_file() {
+    const BODY: &[u8] = b"the body of an erased event in a late batch";
+    let has_body = |disk: &MemoryDisk, name: &str| {
+        read_file(disk, name).windows(BODY.len()).any(|it| it == BODY)
+    };
+    // Its segment is longer than the later ones, and one pruning frees two files.
+    for late_round in (43..60).step_by(SEGMENT_ROUND_COUNT as usize) {
+        let disk = create_disk();
+        let mut storage = open_disk(&disk).unwrap();
+        let erased_events = [(EventId([1; 32]), Position(1))].into();
+        storage.maintenance.set_erased_events(erased_events).unwrap();
+        write_rounds(&mut storage.wal, 1..=late_round);
+        let payload = Payload([&[0; 3 * PAGE_BYTES as usize], BODY].concat().into());
+        let records = vec![WalRecord::Batch { round: Round(late_round + 4), payload }];
+        storage.wal.write(&WalWrite { records, prune_round: None }).unwrap();
+        write_rounds(&mut storage.wal, late_round + 1..=late_round + 24);
+        let files = list_files(&disk, "wal-");
+        assert_eq!(files.iter().find(|it| has_body(&disk, &it.0)), None, "round {late_round}");
+        drop(storage);
+        check_complete(&open_disk(&disk).unwrap().wal_contents, late_round + 24);
+    }
 }

@@ -28,7 +28,8 @@ impl Consensus {
             ConsensusInput::Ledger(
                 LedgerReport::Configuration { .. }
                 | LedgerReport::Member(_)
-                | LedgerReport::Unsigned(_),
+                | LedgerReport::Unsigned(_)
+                | LedgerReport::Left(_),
             ) => {}
             ConsensusInput::Ledger(LedgerReport::KeysRetiring) => self.freshness.end_reports(),
             ConsensusInput::Submit(events)

@@ -72,6 +72,8 @@ pub(super) struct Membership {
     candidate_secrets: Option<OperatorSecrets>,
     /// The configuration of the last [`LedgerReport::Unsigned`].
     unsigned_number: Option<ConfigurationNumber>,
+    /// The configuration of the last [`LedgerReport::Left`].
+    left_number: Option<ConfigurationNumber>,
     dealer: Option<Dealer>,
     /// The active coin and the pending one, as far as this server is their member.
     coins: Vec<Coin>,
@@ -100,6 +102,7 @@ impl Membership {
             dag_number: context.is_member().then_some(ConfigurationNumber(0)),
             candidate_secrets: None,
             unsigned_number: None,
+            left_number: None,
             dealer: None,
             coins: Vec::new(),
             job_change_id: None,
@@ -119,12 +122,15 @@ impl Membership {
         self.member.1.as_ref().filter(|_| self.member.0 == number)
     }
 
-    /// Returns whether this server has links and no DAG, and has not been removed.
+    /// Returns whether this server has links and no DAG, and still needs the log. A removed one needs
+    /// it only for the erasure orders.
     pub fn needs_heads(&self, log: &Log) -> bool {
         let is_removed = |id| {
-            log.control
-                .get_state()
-                .is_some_and(|it| it.is_removed(&id) && self.candidate_secrets.is_none())
+            log.control.get_state().is_some_and(|it| {
+                it.is_removed(&id)
+                    && self.candidate_secrets.is_none()
+                    && it.get_erasure_policy().is_none()
+            })
         };
         self.dag_number.is_none()
             && self.keyring.as_ref().is_some_and(|it| !is_removed(it.get_member_id()))
@@ -332,6 +338,13 @@ impl Membership {
         {
             self.unsigned_number = Some(number);
             effects.send_report(LedgerReport::Unsigned(number));
+        }
+        if self.left_number != Some(number)
+            && state.get_erasure_policy().is_some()
+            && (state.is_leaving(&own_id) || state.is_removed(&own_id))
+        {
+            self.left_number = Some(number);
+            effects.send_report(LedgerReport::Left(number));
         }
         // The members of this state have been replaced already.
         let latest = situation.chain.get_latest_configuration();
