@@ -2,6 +2,7 @@
 //!
 //! All its threads stop together, as when a hypervisor gives a virtual machine's cores to others.
 
+use super::affinity::NarrowedAffinity;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -19,12 +20,14 @@ const MAX_STOP_SECONDS: f64 = 0.5;
 pub(super) struct CpuLimiter {
     stop_sender: mpsc::Sender<()>,
     thread: Option<JoinHandle<()>>,
+    _affinity: NarrowedAffinity,
 }
 
 impl CpuLimiter {
     /// Limits the child process `pid` to `cores` seconds of CPU time a second.
     pub fn start(pid: u32, cores: f64) -> Result<Self> {
         let pid = Pid::from_raw(pid.cast_signed()).context("the process ID is 0")?;
+        let _affinity = NarrowedAffinity::new(pid, cores.ceil() as usize)?;
         let (mut used_time, mut checked_at) = (read_cpu_time(pid)?, Instant::now());
         let (stop_sender, stop_receiver) = mpsc::channel();
         let thread = thread::spawn(move || {
@@ -49,7 +52,7 @@ impl CpuLimiter {
                 }
             }
         });
-        Ok(Self { stop_sender, thread: Some(thread) })
+        Ok(Self { stop_sender, thread: Some(thread), _affinity })
     }
 }
 
@@ -99,12 +102,16 @@ mod tests {
             thread::sleep(Duration::from_secs(1));
             (read_cpu_time(pid).unwrap() - initial_time).div_duration_f64(started_at.elapsed())
         };
+        let count_cores = || rustix::thread::sched_getaffinity(Some(pid)).unwrap().count();
+        let initial_core_count = count_cores();
         let limiter = CpuLimiter::start(child.id(), 0.03).unwrap();
-        let limited_cores = measure_cores();
+        let (limited_cores, limited_core_count) = (measure_cores(), count_cores());
         drop(limiter);
+        let core_counts = (limited_core_count, count_cores());
         let unlimited_cores = measure_cores();
         child.kill().and(child.wait()).unwrap();
         assert!((0.01..0.08).contains(&limited_cores), "{limited_cores}");
+        assert_eq!(core_counts, (1, initial_core_count));
         assert!(unlimited_cores > 0.08, "{unlimited_cores}");
     }
 }

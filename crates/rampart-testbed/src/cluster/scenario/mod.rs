@@ -1,5 +1,6 @@
 //! `rampart-testbed scenario`: load and a fault schedule on real processes, recorded and checked.
 
+mod affinity;
 mod cluster;
 mod cpu_limiter;
 mod disk;
