@@ -7,11 +7,15 @@ use super::relay_table::{MIN_FORWARDING_ROUND, get_forwarding_round};
 use crate::Timestamp;
 use crate::consensus::{common::View, mempool::IndexedBatch, mempool::QueuedEvent};
 use rampart_types::{Batch, BatchHeader, Round, ServerIndex, ServerSet};
+use std::time::Duration;
 
 /// The rounds after the sending within which a relay must propose the events.
 const PROPOSAL_ROUNDS: u64 = 3;
 /// The rounds by which a relay's batch may arrive, or gain its quorum, later than most others.
 const TOLERATED_ROUNDS: u64 = 2;
+/// The time that a relay gets however short the rounds are.
+pub(super) const MIN_TIMEOUT: Duration =
+    MIN_FORWARDING_ROUND.saturating_mul(PROPOSAL_ROUNDS as u32 + 1);
 
 /// How far a relay has taken a forward.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,7 +87,7 @@ impl Forward {
             view.dag.get_round(round).is_none_or(|it| !it.batch_authors.contains(relay))
                 || get_available(round).contains(relay)
         };
-        elapsed >= MIN_FORWARDING_ROUND * (PROPOSAL_ROUNDS as u32 + 1)
+        elapsed >= MIN_TIMEOUT
             && (view.dag.get_authors(due_round).contains(relay)
                 || view.get_base_round() > due_round)
             && (self.sent_round.0..=due_round.0).map(Round).all(is_known)

@@ -4,7 +4,7 @@
 //! delivery, and takes the events back if one of them is late. While it follows the log (R4) it sees
 //! none of those, so it waits for the events in its download.
 
-use super::forward::{Forward, Progress, find_settled_round};
+use super::forward::{Forward, MIN_TIMEOUT, Progress, find_settled_round};
 use super::relay_table::{FORWARDS_PER_ROUND, REUSE_ROUNDS, RelayTable, get_forwarding_round};
 use crate::consensus::common::{ConsensusOutput, Effects, View};
 use crate::consensus::mempool::{Attempt, Mempool, QueuedEvent, RecentBytes};
@@ -73,6 +73,8 @@ pub struct Forwarder {
     /// Doubles its timeout while the download brings none of its events, as when it is far behind.
     following_backoff: Backoff,
     backed_off_at: Timestamp,
+    /// No forward times out earlier. A relay that ends a stall proposes before it has read its backlog.
+    timeouts_resume_at: Timestamp,
 }
 
 impl Forwarder {
@@ -88,6 +90,7 @@ impl Forwarder {
             mode: OriginMode::Voter,
             following_backoff: Backoff::default(),
             backed_off_at: Timestamp::ZERO,
+            timeouts_resume_at: Timestamp::ZERO,
         }
     }
 
@@ -312,6 +315,9 @@ impl Forwarder {
         if self.forwards.is_empty() {
             return;
         }
+        if view.timing.is_stalled(view.now) {
+            self.timeouts_resume_at = view.now + MIN_TIMEOUT;
+        }
         let extra_rounds = if mempool.is_congested() { CONGESTION_TIMEOUT_ROUNDS } else { 0 };
         let settled_round = find_settled_round(view, &get_available) - extra_rounds;
         let stored_round = stored_round - extra_rounds;
@@ -347,8 +353,10 @@ impl Forwarder {
             };
             // An avoided author's vertex may never enter the history, whoever acknowledges its batch.
             avoided.contains(*relay)
-                || forward.is_late(view, settled_round, stored_round)
-                || extra_rounds == 0 && forward.detect_omission(view, *relay, &get_available)
+                || view.now >= self.timeouts_resume_at
+                    && (forward.is_late(view, settled_round, stored_round)
+                        || extra_rounds == 0
+                            && forward.detect_omission(view, *relay, &get_available))
         };
         for ((relay, _), mut forward) in self.forwards.extract_if(.., is_late).collect::<Vec<_>>() {
             forward.events.iter_mut().for_each(|queued| queued.has_timed_out = true);

@@ -168,3 +168,32 @@ fn the_crash_of_f_peers_leaves_a_burst_its_share_of_the_honest_relays() {
     });
     assert!(after >= before && after > 1 << 20, "{before} and {after} bytes");
 }
+
+#[test]
+fn a_forward_does_not_time_out_at_the_end_of_a_stall() {
+    let fixture = Fixture::new();
+    let mut server = fixture.start_server(Vec::new());
+    let mut parents = Vec::new();
+    let mut run_round = |server: &mut Consensus, time_ms| {
+        let now = Duration::from_millis(time_ms);
+        parents = fixture.sign_round(&parents);
+        for vertex in &parents {
+            receive_message(server, now, vertex.author.0, ConsensusMessage::Vertex(vertex.clone()));
+        }
+        server.poll_outputs(now);
+    };
+    run_round(&mut server, 5);
+    let Consensus { mempool, forwarder, view, effects, .. } = &mut server;
+    mempool.submit_events(view, vec![fixture.sign_event()]);
+    view.now = Duration::from_millis(220);
+    forwarder.forward_excess(view, effects, mempool, ServerSet::EMPTY);
+    assert!(forwarder.is_busy());
+
+    for time_ms in (300..=1000).step_by(100) {
+        server.poll_outputs(Duration::from_millis(time_ms));
+    }
+    (1005..1400).step_by(20).for_each(|time_ms| run_round(&mut server, time_ms));
+    assert_eq!(server.effects.counters.forward_retry_count, 0);
+    (1405..1500).step_by(20).for_each(|time_ms| run_round(&mut server, time_ms));
+    assert_eq!(server.effects.counters.forward_retry_count, 1);
+}
