@@ -47,7 +47,7 @@ pub enum LedgerRequest {
     FindSaved(Vec<Event>),
     /// Whether this server is a follower, whose downloads follow each other without a pause (Y3).
     SetFollower(bool),
-    /// Whether this server is short of CPU time, and so defers its work on day proofs (Y0).
+    /// Whether this server is short of CPU time, and so paces its chain and defers its checks of day proofs (Y0).
     SetCpuShortage(bool),
     /// No DAG runs until the next `StartConfiguration`, so the ledger asks its peers for their heads.
     StopDag,

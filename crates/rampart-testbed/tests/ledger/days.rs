@@ -40,12 +40,12 @@ fn normal_day_costs_one_message_for_each_pair() {
 #[test]
 fn a_server_that_is_short_of_cpu_time_stores_the_proofs_of_others_and_verifies_them_afterwards() {
     let mut federation = TestFederation::start(4, 4);
+    federation.network.servers[3].chain_step_duration *= 100;
     federation.send_request(3, LedgerRequest::SetCpuShortage(true));
     assert_day_lengths(&mut federation, DAY_DURATION);
     federation.network.run_for(DAY_DURATION / 2);
     let process = federation.network.get_process(3);
-    let status = &process.status;
-    assert_eq!((status.verified_day, status.day_progress.completed_iterations), (Day(0), 0));
+    assert_eq!(process.status.verified_day, Day(0));
     assert!(process.log.read_day_record(DayRecordKey::Proof(Day(2))).unwrap().is_some());
 
     federation.send_request(3, LedgerRequest::SetCpuShortage(false));
@@ -53,14 +53,16 @@ fn a_server_that_is_short_of_cpu_time_stores_the_proofs_of_others_and_verifies_t
 }
 
 #[test]
-fn a_server_that_is_short_of_cpu_time_delays_only_the_first_day_that_needs_its_share() {
+fn a_server_that_is_short_of_cpu_time_spreads_its_chain_over_the_day_and_delays_no_day() {
     let mut federation = TestFederation::start(4, 3);
     federation.network.servers.iter_mut().for_each(|server| server.chain_step_duration /= 100);
     federation.send_request(2, LedgerRequest::SetCpuShortage(true));
-    let duration = federation.finish_day();
-    // A quarter of a day, and then the chain at the speed of its schedule.
-    assert!((DAY_DURATION * 3 / 2..DAY_DURATION * 21 / 10).contains(&duration), "{duration:?}");
     assert_day_lengths(&mut federation, DAY_DURATION);
+    federation.network.run_for(DAY_DURATION / 2);
+    let get_iterations =
+        |index| federation.network.get_process(index).status.day_progress.completed_iterations;
+    assert_eq!(get_iterations(1), DAY_ITERATIONS);
+    assert!((DAY_ITERATIONS / 2..DAY_ITERATIONS).contains(&get_iterations(2)));
 }
 
 #[test]

@@ -12,10 +12,6 @@ use std::{sync::Arc, time::Duration};
 
 /// The jobs of the chain are due at even intervals over this share of `day_min_duration`.
 const CHAIN_SCHEDULE_SHARE: f64 = 0.8;
-/// The time after `day_min_duration` in which the other servers end a day, but at most a quarter of it.
-const MAX_DAY_END_DELAY: Duration = Duration::from_secs(5);
-/// The days after one that has waited for this server's deferred chain, in which it defers none.
-const NEEDED_DAY_COUNT: u32 = 16;
 
 pub(in crate::ledger) struct CurrentDay {
     federation: Arc<Federation>,
@@ -34,14 +30,8 @@ pub(in crate::ledger) struct CurrentDay {
     /// What earlier processes counted toward `day_min_duration`.
     inherited_duration: Duration,
     counting_since: Timestamp,
-    /// Whether the chain is deferred, and then computed no faster than its schedule (Y0).
+    /// Whether the chain is computed no faster than its schedule (Y0).
     pub is_short_of_cpu_time: bool,
-    /// The first day whose chain may be deferred.
-    deferrable_day: Day,
-    /// When the next job starts at the speed of the schedule.
-    next_job_at: Timestamp,
-    /// Whether the day has outlasted the deferral of its chain.
-    has_deferral_expired: bool,
 }
 
 impl CurrentDay {
@@ -59,9 +49,6 @@ impl CurrentDay {
             inherited_duration: Duration::ZERO,
             counting_since: now,
             is_short_of_cpu_time: false,
-            deferrable_day: Day(0),
-            next_job_at: now,
-            has_deferral_expired: false,
         }
     }
 
@@ -76,10 +63,6 @@ impl CurrentDay {
         *self = Self {
             is_job_outstanding: self.is_job_outstanding,
             is_short_of_cpu_time: self.is_short_of_cpu_time,
-            deferrable_day: match self.has_deferral_expired {
-                true => day + NEEDED_DAY_COUNT,
-                false => self.deferrable_day,
-            },
             ..Self::new(self.federation.clone(), self.job_iterations, day, now)
         };
     }
@@ -163,31 +146,24 @@ impl CurrentDay {
         if let Some(proof) = prover.get_proof() {
             writer.queue_proof(proof);
             self.proof_digest = Some(proof.compute_digest());
-        } else if !self.is_short_of_cpu_time || effects.check_deadline(self.get_next_job_time()) {
-            self.has_deferral_expired |=
-                self.is_short_of_cpu_time && self.day >= self.deferrable_day;
-            let step_count = self.job_iterations.min(day_iterations - prover.get_completed_steps());
-            let progress =
-                (prover.get_completed_steps() + step_count / 2) as f64 / day_iterations as f64;
-            let offset = self.get_min_duration().mul_f64(CHAIN_SCHEDULE_SHARE * progress);
-            let due_at = self.counting_since + offset.saturating_sub(self.inherited_duration);
+            return Ok(());
+        }
+        let completed_steps = prover.get_completed_steps();
+        if !self.is_short_of_cpu_time || effects.check_deadline(self.get_due_time(completed_steps))
+        {
+            let step_count = self.job_iterations.min(day_iterations - completed_steps);
+            let due_at = self.get_due_time(completed_steps + step_count / 2);
             effects.start_job(Work::Chain { prover: prover.clone(), step_count, due_at });
-            let share = CHAIN_SCHEDULE_SHARE * step_count as f64 / day_iterations as f64;
-            self.next_job_at = effects.now + self.get_min_duration().mul_f64(share);
             self.is_job_outstanding = true;
         }
         Ok(())
     }
 
-    /// Returns when a server that is short of CPU time starts its next job. A day that the others
-    /// end without this server's share needs none.
-    fn get_next_job_time(&self) -> Timestamp {
-        if self.day < self.deferrable_day {
-            return self.next_job_at;
-        }
-        let min_duration = self.get_min_duration();
-        let duration = min_duration + MAX_DAY_END_DELAY.min(min_duration / 4);
-        self.next_job_at.max(self.counting_since + duration.saturating_sub(self.inherited_duration))
+    /// Returns when the schedule reaches `step_count` iterations.
+    fn get_due_time(&self, step_count: u64) -> Timestamp {
+        let progress = step_count as f64 / self.parameters.iterations as f64;
+        let offset = self.get_min_duration().mul_f64(CHAIN_SCHEDULE_SHARE * progress);
+        self.counting_since + offset.saturating_sub(self.inherited_duration)
     }
 
     fn get_min_duration(&self) -> Duration {
