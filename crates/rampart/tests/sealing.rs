@@ -2,6 +2,8 @@
 
 #[path = "sealing/exports.rs"]
 mod exports;
+#[path = "sealing/imports.rs"]
+mod imports;
 #[path = "sealing/orders.rs"]
 mod orders;
 #[path = "sealing/s3.rs"]

@@ -279,6 +279,21 @@ fn a_lost_stripe_blocks_no_new_generation() {
 }
 
 #[test]
+fn a_later_order_for_a_stripe_removes_the_spare_of_the_earlier_one() {
+    let (mut federation, entry) = commit_body();
+    federation.seal_segments(2);
+    for target in [federation.read_log(0)[entry.position.0 as usize].clone(), entry] {
+        federation.order_erasure(&target);
+        let expected = [format!("shard-spare-1-{}", federation.get_log_size())];
+        federation.commit_seal_records(3);
+        for server in &federation.network.servers {
+            let names = server.disk.list_names(&|it| it.starts_with("shard-spare-")).unwrap();
+            assert_eq!(Vec::from_iter(names), expected);
+        }
+    }
+}
+
+#[test]
 fn members_agree_on_a_new_generation_although_only_some_have_encoded_an_erased_body() {
     let is_sealed = |restarted_count: usize| {
         let (mut federation, entry) = commit_body();

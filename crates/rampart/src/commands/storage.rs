@@ -12,7 +12,7 @@ use anyhow::Result;
 pub enum StorageCommand {
     /// Print a server's disk use, its days until full, its missing shards and why pruning waits
     Status(status::StatusArguments),
-    /// Restore this member's missing and damaged shards from an export or an archive
+    /// Restore this member's missing and damaged shards from an export, an archive or an earlier data/
     Import(import::ImportArguments),
     /// Check that an export is complete and certified, with only the genesis file
     Verify(verify::VerifyArguments),

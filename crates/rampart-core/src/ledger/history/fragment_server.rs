@@ -13,7 +13,7 @@ use crate::protocol::{
     MIN_FULL_REPLY_BYTES,
 };
 use rampart_types::fragments::{FragmentSet, compute_fragment_length, encode_stripe};
-use rampart_types::{Configuration, ServerIndex};
+use rampart_types::{BodyPolicy, Configuration, ServerIndex};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 
@@ -137,7 +137,7 @@ fn get_member_indexes<'a>(
 
 /// It sends only what it has just verified, so damage on this disk gets no honest server excluded.
 fn read_fragments(
-    stores: &HistoryStores,
+    (stores, policy): (&HistoryStores, &BodyPolicy),
     request: FragmentRequest,
     member_indexes: &[u16],
     max_reply_bytes: usize,
@@ -157,10 +157,10 @@ fn read_fragments(
     }
     let is_listed = !stores.shards.shards.has_unlisted_location();
     let own_fragments = match request.selection {
-        _ if is_other => read_other_encoding(stores, &stored, descriptor.row_index)?,
+        _ if is_other => read_other_encoding((stores, policy), &stored, &descriptor)?,
         FragmentSelection::Computed { .. } if member_indexes.is_empty() => None,
         FragmentSelection::Computed { .. } => return Ok(Outcome::NeedsStripe(stripe_length)),
-        _ => read_own_fragments(stores, &stored, descriptor.row_index)?,
+        _ => read_own_fragments((stores, policy), &stored, &descriptor)?,
     };
     let Some(own_fragments) = own_fragments else {
         return Ok(if is_listed { Outcome::default() } else { Outcome::build_unknown() });
@@ -273,11 +273,12 @@ fn start_reply(
     scope: &mut Scope,
     peer: ServerIndex,
     request: FragmentRequest,
-    read: impl FnOnce(&HistoryStores, &[u16]) -> Outcome + Send + 'static,
+    read: impl FnOnce((&HistoryStores, &BodyPolicy), &[u16]) -> Outcome + Send + 'static,
 ) {
     let state = scope.goal.control_state.clone();
     start_job(scope.stores, scope.effects, move |_, stores| {
-        let outcome = read(stores, get_member_indexes(&request, state.get_configuration()));
+        let indexes = get_member_indexes(&request, state.get_configuration());
+        let outcome = read((stores, &state.get_body_policy()), indexes);
         let first_position = stores.log.get_first_position();
         Step::Serving(ServingStep { peer, request, outcome, first_position })
     });

@@ -17,8 +17,8 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(super) enum RebuildInput {
     Fragments(ServerIndex, FragmentSet),
     Stripe(Arc<SealedStripe>),
-    /// The members have too few fragments to decode it.
-    Lost,
+    /// The members have too few fragments to decode its sealed form. They may have another one.
+    Lost(Option<Arc<SealedStripe>>),
 }
 
 pub(super) enum RebuildProgress {
@@ -106,7 +106,15 @@ impl ShardRebuild {
         policy: &BodyPolicy,
         inputs: Vec<(Position, RebuildInput)>,
     ) -> io::Result<RebuildProgress> {
-        inputs.into_iter().for_each(|(position, input)| self.add_input(position, input));
+        for (position, input) in inputs {
+            if let RebuildInput::Lost(Some(stripe)) = &input
+                && stripe.has_only_final_stubs(policy)
+            {
+                // The sealed form has an erased body, so no shard can ever have this stripe again.
+                stores.shards.extend_spare(&stripe.entries, policy, self.get_indexes())?;
+            }
+            self.add_input(position, input);
+        }
         if !self.list_incomplete_stripes().is_empty() {
             return Ok(RebuildProgress::Unfinished(self));
         }
@@ -148,7 +156,7 @@ impl ShardRebuild {
         let slot = self.batch.iter_mut().find(|it| it.descriptor.get_first_position() == position);
         let Some(Slot { descriptor, fragments: known, is_lost, .. }) = slot else { return };
         let fragments = match input {
-            RebuildInput::Lost => return *is_lost = true,
+            RebuildInput::Lost(_) => return *is_lost = true,
             RebuildInput::Stripe(it) => {
                 descriptor.compute_fragments(&it.bytes, self.writer.get_indexes())
             }

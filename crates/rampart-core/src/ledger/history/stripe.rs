@@ -33,6 +33,11 @@ impl SealedStripe {
         self.entries[0].position..=self.entries[self.entries.len() - 1].position
     }
 
+    /// Returns whether `policy` makes all its stubs final (E2).
+    pub(super) fn has_only_final_stubs(&self, policy: &BodyPolicy) -> bool {
+        !self.entries.iter().any(|entry| policy.is_withheld(entry))
+    }
+
     /// Returns the root of the leaves `index << level .. (index + 1) << level`, if the stripe has them.
     pub fn get_node(&self, level: u8, index: u64) -> Option<Digest> {
         let nodes = self.levels.get(usize::from(level))?;
@@ -67,6 +72,10 @@ impl StripeDescriptor {
         self.get_first_position() + (self.entry_count - 1)
     }
 
+    pub fn get_positions(&self) -> RangeInclusive<Position> {
+        self.get_first_position()..=self.get_last_position()
+    }
+
     /// Returns a bound on the length of the stripe in any generation.
     pub fn get_max_length(&self) -> usize {
         // A stub is longer than an entry with a short body.
@@ -79,8 +88,8 @@ impl StripeDescriptor {
         stores: &HistoryStores,
         policy: &BodyPolicy,
     ) -> Result<Vec<u8>, StoreError> {
-        let positions = self.get_first_position()..=self.get_last_position();
-        let entries = stores.log.read_old_entries(self.seal.first_position, positions)?;
+        let entries =
+            stores.log.read_old_entries(self.seal.first_position, self.get_positions())?;
         Ok(encode_entries(&entries, policy))
     }
 
@@ -135,26 +144,39 @@ pub(super) fn merge_fragments(known: &mut Option<VerifiedFragments>, fragments: 
     }
 }
 
-/// Returns the stored fragments of a stripe, from any generation in which it is the same, or `None`
-/// if they are missing or corrupt.
+/// Returns the stored fragments of the sealed form of a stripe, or `None` if they are missing or corrupt.
 pub(super) fn read_own_fragments(
-    stores: &HistoryStores,
+    (stores, policy): (&HistoryStores, &BodyPolicy),
     stored: &StoredTable,
-    row_index: usize,
+    descriptor: &StripeDescriptor,
 ) -> std::io::Result<Option<VerifiedFragments>> {
-    if let Some(shard) = stores.shards.open_shard(stored)?
-        && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
-    {
-        return Ok(Some(fragments));
+    let mut fragments = stores.shards.read_sealed_stripe(stored, descriptor.row_index)?;
+    let StripeRow { byte_count, fragment_root, .. } = descriptor.row;
+    for spare in stores.shards.read_spares(descriptor.get_positions(), policy)? {
+        if let Some(spare) = spare.verify(byte_count as usize, &fragment_root) {
+            merge_fragments(&mut fragments, spare);
+        }
     }
-    stores.shards.read_other_generation(stored, row_index, |it| *it == stored.table.rows[row_index])
+    Ok(fragments)
 }
 
-/// Returns the stored fragments of a stripe from a generation in which it has other stubs.
+/// Returns the stored fragments of a form of a stripe that has other stubs than the sealed one.
 pub(super) fn read_other_encoding(
-    stores: &HistoryStores,
+    (stores, policy): (&HistoryStores, &BodyPolicy),
     stored: &StoredTable,
-    row_index: usize,
+    descriptor: &StripeDescriptor,
 ) -> std::io::Result<Option<VerifiedFragments>> {
-    stores.shards.read_other_generation(stored, row_index, |it| *it != stored.table.rows[row_index])
+    let (row_index, row) = (descriptor.row_index, descriptor.row);
+    let shard = stores.shards.read_other_generation(stored, row_index, |it| *it != row)?;
+    let spares = stores.shards.read_spares(descriptor.get_positions(), policy)?;
+    let spares = spares.iter().filter_map(|it| it.assume_root(descriptor.get_max_length()));
+    let mut sets: Vec<_> =
+        spares.filter(|it| it.get_root() != row.fragment_root).chain(shard).collect();
+    // A requester takes one form from each server.
+    let largest = sets.iter().max_by_key(|it| it.iter_indexes().len());
+    let Some(root) = largest.map(VerifiedFragments::get_root) else { return Ok(None) };
+    sets.retain(|it| it.get_root() == root);
+    let mut fragments = None;
+    sets.into_iter().for_each(|it| merge_fragments(&mut fragments, it));
+    Ok(fragments)
 }

@@ -328,15 +328,15 @@ impl StripeFetcher {
         let Some(descriptor) = descriptor.filter(|_| !self.is_mirror) else { return false };
         if matches!(fetch.own_read, OwnRead::Due) && self.own_read_count < MAX_OWN_READ_COUNT {
             (fetch.own_read, self.own_read_count) = (OwnRead::Started, self.own_read_count + 1);
-            let seal = fetch.seal;
+            let (seal, policy) = (fetch.seal, scope.goal.control_state.get_body_policy());
             start_job(scope.stores, scope.effects, move |_, stores| {
                 let is_listed = !stores.shards.shards.has_unlisted_location();
                 let mut other_set = None;
                 let fragments = stores.shards.read_sealed_table(&seal).and_then(|stored| {
                     let Some(stored) = stored else { return Ok(None) };
-                    let fragments = read_own_fragments(stores, &stored, descriptor.row_index)?;
+                    let fragments = read_own_fragments((stores, &policy), &stored, &descriptor)?;
                     if fragments.is_none() {
-                        let other = read_other_encoding(stores, &stored, descriptor.row_index)?;
+                        let other = read_other_encoding((stores, &policy), &stored, &descriptor)?;
                         other_set = other.map(|it| it.select_fragments(|_| true));
                     }
                     Ok(Some(fragments))
@@ -399,10 +399,11 @@ impl StripeFetcher {
             return scope.effects.schedule_poll(scope.effects.now);
         }
         if fetch.has_requested_other_encodings
-            && let Some(stripe) = fetch.other_encodings.find_stripe(min_sender_count)
+            && let policy = scope.log.get_body_policy()
+            && let Some(stripe) = fetch.other_encodings.find_stripe(&policy, min_sender_count)
         {
             fetch.is_lost = !stripe.is_canonical;
-            match stripe.is_canonical {
+            match stripe.is_canonical || stripe.has_only_final_stubs(&policy) {
                 true => self.void_stripes.remove(&position),
                 false => self.void_stripes.insert(position, fetch.seal),
             };

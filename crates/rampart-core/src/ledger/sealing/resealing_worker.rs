@@ -2,6 +2,7 @@
 
 use super::generation::{GenerationBuilder, has_other_stripes};
 use super::omission::is_omission_supported;
+use super::shard_store::select_spare_indexes;
 use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
 use super::{HistoryStores, StoredTable};
 use rampart_types::{BodyPolicy, ConfigurationNumber, Entry, FederationId, Position, Seal};
@@ -141,7 +142,7 @@ impl ResealingWorker {
         let (mut stored_shards, listing_result) = match self.clean_listing == listing_key {
             true => (BTreeMap::new(), Ok(())),
             false => match shards.list_shard_generations() {
-                Ok(generations) => (generations, Ok(())),
+                Ok(generations) => (generations, shards.remove_replaced_spares(state)),
                 Err(error) => (BTreeMap::new(), Err(error)),
             },
         };
@@ -304,7 +305,17 @@ impl ResealingWorker {
                 };
                 let skipped_row_index =
                     builder.encode_stripe(&entries, &omitted_positions, sealed.as_ref())?;
-                task.skipped_row_indexes.extend(skipped_row_index)
+                task.skipped_row_indexes.extend(skipped_row_index);
+                // Until its first seal, and for a while after that, members store the whole segment.
+                if task.is_sealed && skipped_row_index.is_none() {
+                    let state = &goal.control_state;
+                    let indexes = select_spare_indexes(state.get_configuration());
+                    self.stores.shards.extend_spare(
+                        &entries,
+                        &state.get_body_policy(),
+                        &indexes,
+                    )?;
+                }
             }
             // Other members may encode the stripe. A lost one keeps its row in the new generation.
             (Some(positions), Input::Unavailable { is_lost })

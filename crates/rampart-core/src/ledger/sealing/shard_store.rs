@@ -6,6 +6,9 @@
 //! stripe ends with one further byte.
 
 mod other_generations;
+mod spares;
+
+pub(super) use spares::select_spare_indexes;
 
 use crate::ledger::{ObjectStore, ObjectWriter};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +46,8 @@ pub struct ShardWriter {
     initial_indexes: Vec<u16>,
     /// The rows of the table, and the indexes of those that have zeros.
     lost_stripes: (Vec<StripeRow>, Vec<usize>),
+    /// Those of them whose stored fragments it may drop.
+    spared_row_indexes: Vec<usize>,
 }
 
 /// Reads the stripes of one stored shard.
@@ -237,6 +242,7 @@ impl ShardStore {
             indexes,
             initial_indexes,
             lost_stripes: Default::default(),
+            spared_row_indexes: Vec::new(),
         })
     }
 }
@@ -262,15 +268,26 @@ impl ShardWriter {
         self.writer.append_bytes(&vec![0; compute_stripe_length(&self.indexes, proof_length, row)])
     }
 
+    /// Like [`Self::append_lost_stripe`], for a stripe whose stored spare decodes it.
+    pub fn append_spared_stripe(
+        &mut self,
+        table: &StripeTable,
+        row_index: usize,
+    ) -> io::Result<()> {
+        self.spared_row_indexes.push(row_index);
+        self.append_lost_stripe(table, row_index)
+    }
+
     /// Makes the shard durable and visible. Fails with [`io::ErrorKind::AlreadyExists`] if that would
     /// drop an index that another writer has added meanwhile, because this server may have attested to it,
     /// or replace stored fragments by the zeros of a lost stripe.
     pub fn commit_shard(self) -> io::Result<()> {
-        let Self { mut writer, store, name, indexes, initial_indexes, lost_stripes } = self;
-        let (rows, lost_row_indexes) = lost_stripes;
+        let Self { mut writer, store, name, indexes, initial_indexes, .. } = self;
+        let (rows, mut lost_row_indexes) = self.lost_stripes;
         if !lost_row_indexes.is_empty() {
             writer.append_bytes(&[0])?;
         }
+        lost_row_indexes.retain(|it| !self.spared_row_indexes.contains(it));
         let is_known = |index: &u16| {
             indexes.binary_search(index).is_ok() || initial_indexes.binary_search(index).is_ok()
         };

@@ -1,14 +1,15 @@
-//! `rampart storage import`: computes shards from entries that the stripe tables confirm.
+//! `rampart storage import`: computes or copies shards, which the stripe tables confirm.
 
 use crate::output::{Output, create_progress_bar, print_diagnostic};
 use anyhow::{Context as _, Result, bail, ensure};
-use rampart_core::ledger::sealing::{ShardStore, StoredTable};
+use rampart_core::ledger::sealing::{ShardStore, ShardWriter, StoredTable};
 use rampart_server::Home;
-use rampart_server::stores::{HistorySource, ShardLocations};
+use rampart_server::stores::{HistorySource, ShardLocations, StoreUrl};
 use rampart_storage::{DirectoryStore, FileDisk, read_stored_control_state};
 use rampart_types::fragments::{FragmentSet, encode_stripe};
+use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Position, StripeRow,
+    BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Federation, Position,
 };
 use rayon::prelude::*;
 use std::{io, ops::Range, path::PathBuf, sync::Arc};
@@ -22,7 +23,7 @@ const BATCH_BYTES: u64 = 32 << 20;
 /// The arguments of `rampart storage import`.
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// An export (file:// or s3://), or the API of a server with the entries (http:// or https://)
+    /// An export, or an earlier data/ or shard store of this member (file:// or s3://), or the API of a server with the entries (http:// or https://)
     url: String,
     /// The server's home directory. The server may be running
     #[arg(long)]
@@ -41,11 +42,16 @@ struct ImportReport {
     imported_shard_count: u64,
 }
 
+enum Source {
+    Entries(HistorySource),
+    /// An earlier data directory or shard store.
+    Shards(ShardStore),
+}
+
 struct Importer {
     shards: ShardStore,
-    source: HistorySource,
+    source: Source,
     policy: BodyPolicy,
-    stripe_entry_count: u64,
 }
 
 /// Verifies each shard, and replaces those that are missing or damaged.
@@ -53,7 +59,11 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
     let home = Home::new(arguments.home);
     let federation = home.read_federation()?;
     crate::resume::check_owner(&home, rustix::process::geteuid().as_raw())?;
-    let source = HistorySource::open(&arguments.url, &federation)?;
+    let source = open_source(&arguments.url, &federation)?;
+    ensure!(
+        !arguments.has_all_fragments || matches!(source, Source::Entries(_)),
+        "--all-fragments needs an export or an archive, but the source has shards"
+    );
     let directory = home.get_data_directory();
     let state =
         read_stored_control_state(Arc::new(FileDisk::open_read_only(&directory)?), &federation)
@@ -79,9 +89,7 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
         segment_indexes.extend(0..sealed_count);
     }
 
-    let (policy, stripe_entry_count) =
-        (state.get_body_policy(), federation.get_parameters().stripe_entry_count);
-    let mut importer = Importer { shards, source, policy, stripe_entry_count };
+    let mut importer = Importer { shards, source, policy: state.get_body_policy() };
     let bar = create_progress_bar("segments", segment_indexes.len() as u64);
     let (mut report, mut failure_count) = (ImportReport::default(), 0);
     for index in bar.wrap_iter(segment_indexes.into_iter()) {
@@ -107,6 +115,18 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
     output.print_result(&report, text + ".")
 }
 
+/// Opens `url` as a store with shards if it has any, or else as a source of entries.
+fn open_source(url: &str, federation: &Federation) -> Result<Source> {
+    if let Some(store) = url.parse::<StoreUrl>().ok().and_then(|it| it.open_store(None).ok()) {
+        let shards = ShardStore { shards: store.clone(), tables: store };
+        let generations = shards.list_shard_generations();
+        if !generations.context("cannot list the source")?.is_empty() {
+            return Ok(Source::Shards(shards));
+        }
+    }
+    HistorySource::open(url, federation).map(Source::Entries)
+}
+
 impl Importer {
     /// Returns whether the shard was missing, was damaged or lacked one of `indexes`.
     fn restore_shard(&mut self, index: u64, generation: Position, indexes: &[u16]) -> Result<bool> {
@@ -116,62 +136,140 @@ impl Importer {
         if self.shards.has_intact_shard(&stored, indexes)? {
             return Ok(false);
         }
-        let StoredTable { seal, table } = stored;
         let mut writer = self.shards.extend_shard(index, generation, indexes)?;
         let indexes = writer.get_indexes().to_vec();
-        let (mut position, mut batch, mut batch_bytes) = (seal.first_position, Vec::new(), 0);
-        for row in &table.rows {
-            batch.push((row, self.read_stripe(position)?));
-            (position, batch_bytes) =
-                (position + self.stripe_entry_count, batch_bytes + u64::from(row.byte_count));
-            if batch_bytes >= BATCH_BYTES || position > seal.last_position {
-                let encode = |(row, entries)| {
-                    encode_entries((row, generation), entries, &self.policy, &indexes)
-                };
-                let sets: Vec<_> = batch.par_drain(..).map(encode).collect::<Result<_>>()?;
-                sets.iter().try_for_each(|fragments| writer.append_stripe(fragments))?;
-                batch_bytes = 0;
+        let missing_count = match &mut self.source {
+            Source::Entries(source) => {
+                let encoder = ShardEncoder { shards: &self.shards, policy: &self.policy };
+                encoder.encode_shard(source, &stored, &mut writer).map(|()| 0)?
             }
-        }
+            Source::Shards(source) => copy_shard([source, &self.shards], &stored, &mut writer)?,
+        };
+        let stripe_count = stored.table.rows.len();
+        let message = || format!("the source lacks {missing_count} of its {stripe_count} stripes");
+        ensure!(missing_count < stripe_count, message());
+        self.shards.record_generation(&stored, &self.policy)?;
         match writer.commit_shard() {
             // The server has added indexes meanwhile.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                self.restore_shard(index, generation, &indexes)
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists && missing_count == 0 => {
+                return self.restore_shard(index, generation, &indexes);
             }
-            result => Ok(result.map(|()| true)?),
+            result => result?,
         }
-    }
-
-    fn read_stripe(&mut self, first_position: Position) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        while (entries.len() as u64) < self.stripe_entry_count {
-            entries.extend(self.source.read_entries(first_position + entries.len() as u64)?);
-        }
-        Ok(entries)
+        ensure!(missing_count == 0, message());
+        Ok(true)
     }
 }
 
-/// Returns the fragments with `indexes`, if `entries` have the fragment root of `row`.
-fn encode_entries(
-    (row, generation): (&StripeRow, Position),
-    mut entries: Vec<Entry>,
-    policy: &BodyPolicy,
+/// Returns the stored fragments `indexes` of a stripe, if `store` has all of them.
+fn read_fragments(
+    store: &ShardStore,
+    (stored, row_index): (&StoredTable, usize),
     indexes: &[u16],
-) -> Result<FragmentSet> {
-    let mut bytes = Vec::with_capacity(row.byte_count as usize);
-    for entry in &mut entries {
-        if policy.drops_body_in_generation(entry, generation) {
-            entry.remove_body();
-        } else if entry.is_stub() {
-            bail!("the source withholds the body at position {}; use another", entry.position);
+) -> io::Result<Option<FragmentSet>> {
+    let fragments = store.read_sealed_stripe(stored, row_index)?;
+    let set = fragments.map(|it| it.select_fragments(|index| indexes.contains(&index)));
+    Ok(set.filter(|it| it.get_indexes() == indexes))
+}
+
+/// Appends each stripe from the first of `stores` that has it, and returns the number of the others.
+fn copy_shard(
+    stores: [&ShardStore; 2],
+    stored: &StoredTable,
+    writer: &mut ShardWriter,
+) -> io::Result<usize> {
+    let mut missing_count = 0;
+    for row_index in 0..stored.table.rows.len() {
+        let read_copy = |it| read_fragments(it, (stored, row_index), writer.get_indexes());
+        match stores.into_iter().find_map(|it| read_copy(it).transpose()).transpose()? {
+            Some(fragments) => writer.append_stripe(&fragments)?,
+            None => {
+                writer.append_lost_stripe(&stored.table, row_index)?;
+                missing_count += 1;
+            }
         }
-        entry.encode_into(&mut bytes);
     }
-    let (fragment_root, fragments) = encode_stripe(&bytes, indexes);
-    ensure!(
-        fragment_root == row.fragment_root,
-        "the source's stripe at position {} differs from the sealed one",
-        entries[0].position
-    );
-    Ok(fragments)
+    Ok(missing_count)
+}
+
+struct ShardEncoder<'a> {
+    shards: &'a ShardStore,
+    policy: &'a BodyPolicy,
+}
+
+impl ShardEncoder<'_> {
+    fn encode_shard(
+        &self,
+        source: &mut HistorySource,
+        stored: &StoredTable,
+        writer: &mut ShardWriter,
+    ) -> Result<()> {
+        let (StoredTable { seal, table }, indexes) = (stored, writer.get_indexes().to_vec());
+        let entry_count =
+            (seal.last_position + 1 - seal.first_position.0).0 / table.rows.len() as u64;
+        let (mut position, mut batch, mut batch_bytes) = (seal.first_position, Vec::new(), 0);
+        for (row_index, row) in table.rows.iter().enumerate() {
+            batch.push((row_index, read_stripe(source, position, entry_count)?));
+            (position, batch_bytes) =
+                (position + entry_count, batch_bytes + u64::from(row.byte_count));
+            if batch_bytes < BATCH_BYTES && position <= seal.last_position {
+                continue;
+            }
+            let encode = |(row_index, entries): (usize, Vec<Entry>)| {
+                Ok((row_index, self.encode_entries((stored, row_index), entries, &indexes)?))
+            };
+            for stripe in batch.par_drain(..).map(encode).collect::<Result<Vec<_>>>()? {
+                match stripe {
+                    (_, Some(fragments)) => writer.append_stripe(&fragments)?,
+                    (row_index, None) => writer.append_spared_stripe(table, row_index)?,
+                }
+            }
+            batch_bytes = 0;
+        }
+        Ok(())
+    }
+
+    /// Returns the fragments with `indexes` of the sealed form of `entries`. If that form has a body
+    /// which an order has since erased, it stores a spare that decodes the other entries instead.
+    fn encode_entries(
+        &self,
+        (stored, row_index): (&StoredTable, usize),
+        mut entries: Vec<Entry>,
+        indexes: &[u16],
+    ) -> Result<Option<FragmentSet>> {
+        let row = &stored.table.rows[row_index];
+        let mut bytes = Vec::with_capacity(row.byte_count as usize);
+        for entry in &mut entries {
+            if self.policy.drops_body_in_generation(entry, stored.seal.generation) {
+                entry.remove_body();
+            }
+            entry.encode_into(&mut bytes);
+        }
+        let (fragment_root, fragments) = encode_stripe(&bytes, indexes);
+        if fragment_root == row.fragment_root {
+            return Ok(Some(fragments));
+        }
+        if let Some(stub) = entries.iter().find(|entry| self.policy.is_withheld(entry)) {
+            bail!("the source withholds the body at position {}; use another", stub.position);
+        }
+        let mut frontier = MerkleFrontier::default();
+        frontier.extend(&Entry::compute_leaf_hashes(&entries));
+        let positions = entries[0].position..=entries[entries.len() - 1].position;
+        ensure!(
+            frontier.compute_root() == row.subtree_root
+                && self.policy.find_generation(positions) > Position(0),
+            "the source's stripe at position {} differs from the sealed one",
+            entries[0].position
+        );
+        self.shards.extend_spare(&entries, self.policy, &Vec::from_iter(DECODING_INDEXES))?;
+        Ok(read_fragments(self.shards, (stored, row_index), indexes)?)
+    }
+}
+
+fn read_stripe(source: &mut HistorySource, first: Position, count: u64) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    while (entries.len() as u64) < count {
+        entries.extend(source.read_entries(first + entries.len() as u64)?);
+    }
+    Ok(entries)
 }

@@ -124,9 +124,11 @@ impl BatchDownload {
         if attempt.peer.is_none() {
             attempt.open_requests.retain(|request| {
                 let stripe = fetcher.request_stripe(request.position);
-                let stripe = stripe.filter(|it| it.is_canonical).map(RebuildInput::Stripe);
-                let is_lost = fetcher.is_stripe_lost(request.position);
-                let input = stripe.or(is_lost.then_some(RebuildInput::Lost));
+                let input = match stripe {
+                    Some(stripe) if stripe.is_canonical => Some(RebuildInput::Stripe(stripe)),
+                    other => (fetcher.is_stripe_lost(request.position))
+                        .then_some(RebuildInput::Lost(other)),
+                };
                 input.map(|it| attempt.inputs.push((request.position, it))).is_none()
             });
             let timeout = self.request_timeout * DECODING_TIMEOUT_COUNT;

@@ -62,12 +62,19 @@ impl OtherEncodings {
         }
     }
 
-    /// Returns the canonical stripe, or one whose stubs `min_sender_count` servers have sent (E2).
-    pub fn find_stripe(&self, min_sender_count: usize) -> Option<Arc<SealedStripe>> {
+    /// Returns the canonical stripe, or one whose stubs are final or have `min_sender_count` senders (E2).
+    pub fn find_stripe(
+        &self,
+        policy: &BodyPolicy,
+        min_sender_count: usize,
+    ) -> Option<Arc<SealedStripe>> {
         let stripes = self.encodings.iter().filter_map(|(key, encoding)| {
             let Encoding::Decoded(Some(stripe)) = encoding else { return None };
             let sender_count = self.sender_keys.values().filter(|it| *it == key).count();
-            (stripe.is_canonical || sender_count >= min_sender_count).then_some(stripe)
+            let is_accepted = stripe.is_canonical
+                || sender_count >= min_sender_count
+                || stripe.has_only_final_stubs(policy);
+            is_accepted.then_some(stripe)
         });
         stripes.max_by_key(|it| it.is_canonical).cloned()
     }

@@ -74,6 +74,21 @@ impl ShardStore {
         Ok(records.filter(is_replaced).map(|it| it.stored.seal.generation).collect())
     }
 
+    /// Returns the fragments of the stripe `row_index` of `sealed` from any generation in which it is
+    /// the same, or `None` if they are missing or corrupt.
+    pub fn read_sealed_stripe(
+        &self,
+        sealed: &StoredTable,
+        row_index: usize,
+    ) -> io::Result<Option<VerifiedFragments>> {
+        if let Some(shard) = self.open_shard(sealed)?
+            && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
+        {
+            return Ok(Some(fragments));
+        }
+        self.read_other_generation(sealed, row_index, |it| *it == sealed.table.rows[row_index])
+    }
+
     /// Returns the fragments of the stripe `row_index` of `sealed` from the first shard of another
     /// generation that has them, and whose row satisfies `is_selected`.
     pub fn read_other_generation(

@@ -1,0 +1,118 @@
+//! `storage import` beside orders, and from a data directory that was moved away.
+
+use crate::orders::start_cluster_with_policy;
+use crate::register_accounts;
+use crate::stores::{has_exported_body, list_objects, restart_with, save_post, wait_for_export};
+use crate::support::{TestCluster, command::run_rampart, probe::Probe, wait_until};
+use rampart_server::stores::HistorySource;
+use rampart_types::api::DiskLimit;
+use rampart_types::{Entry, Position};
+use std::fs;
+
+fn format_url(cluster: &TestCluster, name: &str) -> String {
+    format!("file://{}/{name}", cluster.get_directory().display())
+}
+
+fn list_shards(cluster: &TestCluster, server: usize) -> Vec<String> {
+    list_objects(&format_url(cluster, &format!("server-{server}/data")), "shard-0-")
+}
+
+fn read_first_stripe(cluster: &TestCluster, url: &str) -> Vec<Entry> {
+    HistorySource::open(url, &cluster.federation).unwrap().read_entries(Position(1)).unwrap()
+}
+
+/// Returns members that have pruned the first segment, and the position of a post in its first stripe.
+fn prune_post() -> (TestCluster, Position) {
+    let mut cluster = start_cluster_with_policy();
+    for server in 0..4 {
+        let export_url = (server == 0).then(|| format_url(&cluster, "export"));
+        restart_with(&mut cluster, server, |config| {
+            (config.max_disk_bytes, config.export_url) = (Some(DiskLimit::Bytes(1)), export_url)
+        });
+    }
+    let position = save_post(&cluster);
+    register_accounts(&cluster, 10..2600);
+    wait_for_export(&format_url(&cluster, "export"), position);
+    for probe in (0..4).map(|server| Probe::new(&cluster, server)) {
+        wait_until("the position is pruned", || {
+            probe.fetch_status().body.history.first_indexed_position > position
+        });
+    }
+    (cluster, position)
+}
+
+fn wait_for_new_generation(cluster: &TestCluster) {
+    wait_until("only the new generation is left", || {
+        (0..4).all(|it| matches!(&list_shards(cluster, it)[..], [name] if name != "shard-0-0"))
+    });
+}
+
+/// Enacts an order after the loss of all shards of its segment but one, and imports the segment on one member.
+fn import_after_order(protocol_version: u32) {
+    let (mut cluster, position) = prune_post();
+    let (directory, export_url) =
+        (cluster.get_directory().to_owned(), format_url(&cluster, "export"));
+    // Server 0 caches the stripe, from which `erasure approve` needs the entry.
+    let mut expected = read_first_stripe(&cluster, &cluster.get_url(0));
+    expected[position.0 as usize - 1].remove_body();
+    if protocol_version == 9 {
+        run_rampart(&directory, "proposal create --home server-0 --protocol-version 9")
+            .expect_success();
+    }
+    for server in [0, 2, 3] {
+        fs::remove_file(cluster.get_home(server).join("data/shard-0-0")).unwrap();
+    }
+    let url = cluster.get_url(0);
+    let arguments = format!("erasure approve --server {url} --key key.json --position {position}");
+    run_rampart(&directory, &arguments).expect_success();
+    wait_until("the export has the stub", || {
+        has_exported_body(&cluster, &export_url, position) == Some(false)
+    });
+    if protocol_version == 9 {
+        wait_for_new_generation(&cluster);
+    }
+    let arguments = format!("storage import {export_url} --home server-1 --segment 0");
+    run_rampart(&directory, &format!("{arguments} --all-fragments")).expect_success();
+    // A restart ends the pause between two attempts of a repair.
+    [2, 3].into_iter().for_each(|server| cluster.restart(server));
+    wait_for_new_generation(&cluster);
+    wait_until("the members have their fragments of the stripe", || {
+        (2..4).all(|server| {
+            let url = format_url(&cluster, &format!("server-{server}/data"));
+            !list_objects(&url, "shard-spare-1-").iter().all(|it| it.ends_with(".tmp"))
+        })
+    });
+    cluster.kill(1);
+    assert_eq!(read_first_stripe(&cluster, &cluster.get_url(3)), expected);
+}
+
+#[test]
+fn an_import_restores_a_lost_segment_whose_order_is_not_sealed() {
+    import_after_order(8);
+}
+
+#[test]
+fn an_import_restores_a_lost_segment_whose_order_was_sealed_without_its_stripes() {
+    import_after_order(9);
+}
+
+/// The resolution of a fork moves `data/` away on all servers of one branch.
+#[test]
+fn an_import_returns_the_shards_of_a_data_directory_that_was_moved_away() {
+    let (mut cluster, _) = prune_post();
+    let directory = cluster.get_directory().to_owned();
+    let expected = read_first_stripe(&cluster, &format_url(&cluster, "export"));
+    cluster.kill(3);
+    fs::rename(directory.join("server-3/data"), directory.join("moved")).unwrap();
+    for server in 0..2 {
+        fs::remove_file(cluster.get_home(server).join("data/shard-0-0")).unwrap();
+    }
+    cluster.start_server(3);
+    cluster.wait_until_current(&[3]);
+    let arguments = format!("storage import {} --segment 0", format_url(&cluster, "moved"));
+    run_rampart(&directory, &format!("{arguments} --home server-0"))
+        .expect_failure(1, "1 shards cannot be imported");
+    let report = run_rampart(&directory, &format!("{arguments} --home server-3 --json"));
+    assert_eq!(report.expect_json(0)["imported_shard_count"], 1);
+    assert_eq!(read_first_stripe(&cluster, &cluster.get_url(0)), expected);
+}
