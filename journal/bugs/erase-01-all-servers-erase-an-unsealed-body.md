@@ -6,7 +6,7 @@
 - **First fix:** an enacted [order](../orders.md) makes the stub final. That needs a policy and its keys.
 - **Fix:** members [seal the stub](../omitted-bodies.md) once no member supplies the body. `holding` does not wait for a body that the member's operator has erased.
 - **Cost:** a table that differs from the sealed one no longer halts its server, which replaces it. A different snapshot still does. No format changes.
-- **Still open (erase-06):** a liar that has the body can give it to only some members, and so keep their tables apart. An order ends that. `omitted_bodies::a_liar_that_gives_*` is expected to fail.
+- **Follow-ups:** [erase-06](erase-06-liar-splits-the-tables.md) and [fix-71](fix-71-omission-halts-release-0.4.0.md).
 
 **Tests:** `omitted_bodies::*`, and on real processes `orders::version_9_lets_sealing_continue_*` and `pruning::a_handover_waits_for_no_unsealed_body_*`.
 `sealing::a_server_that_has_computed_another_seal_halts` altered a table's digest. It is now two tests: that server stores the sealed table, and one with another snapshot halts.

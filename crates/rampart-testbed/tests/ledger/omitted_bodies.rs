@@ -10,7 +10,7 @@ use rampart_types::crypto::AccountSigner;
 use rampart_types::{
     Action, Announcement, Entry, ErasureTarget, EventKind, MAX_PROTOCOL_VERSION, Record, encode,
 };
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const BODY: [u8; 100] = [b'e'; 100];
 const POLICY_ACCOUNT: u64 = 101;
@@ -311,27 +311,67 @@ fn members_agree_on_a_new_generation_although_only_some_have_encoded_an_erased_b
     assert!(is_sealed(2), "the first segment is not sealed");
 }
 
+/// Lets the silent server 3 send the stub of `entry` to all servers but `supplied_servers`.
+fn supply_body(federation: &mut TestFederation, entry: &Entry, supplied_servers: Range<usize>) {
+    let mut stub_bytes = Vec::new();
+    entry.to_stub().encode_into(&mut stub_bytes);
+    federation.network.link_model = Box::new(move |sender, recipient, message| {
+        if let LedgerMessage::UnverifiedEntries { runs, .. } = message
+            && sender == 3
+            && !supplied_servers.contains(&recipient)
+        {
+            runs.iter_mut().for_each(|(_, payload)| payload.0 = stub_bytes.clone().into());
+        }
+        Some(Duration::from_millis(10))
+    });
+}
+
 #[test]
-#[should_panic(expected = "known issue erase-06")]
-fn a_liar_that_gives_an_erased_body_to_one_member_does_not_stop_sealing() {
-    let is_sealed = |supplied_server: Option<usize>| {
+fn a_liar_that_gives_an_erased_body_to_some_members_does_not_stop_sealing() {
+    for (supplied_count, has_order) in [(1, false), (2, false), (1, true)] {
         let (mut federation, entry) = commit_body();
         federation.erase_body(0..3, &entry);
-        let mut stub_bytes = Vec::new();
-        entry.to_stub().encode_into(&mut stub_bytes);
-        federation.network.link_model = Box::new(move |sender, recipient, message| {
-            if let LedgerMessage::UnverifiedEntries { runs, .. } = message
-                && sender == 3
-                && Some(recipient) != supplied_server
-            {
-                runs.iter_mut().for_each(|(_, payload)| payload.0 = stub_bytes.clone().into());
-            }
-            Some(Duration::from_millis(10))
-        });
+        supply_body(&mut federation, &entry, 0..supplied_count);
         federation.commit_votes(3, 100);
+        if has_order {
+            federation.order_erasure(&federation.read_log(0)[40]);
+        }
         federation.commit_seal_records_of(&[0, 1, 2], 120);
-        federation.get_sealed_count() > 0
-    };
-    assert!(is_sealed(None), "control");
-    assert!(is_sealed(Some(0)), "known issue erase-06: the first segment is not sealed");
+        assert!(federation.get_sealed_count() > 0, "{supplied_count}, {has_order}");
+    }
+}
+
+/// The votes of server 0 are late, so the others have tried to seal the stub meanwhile.
+#[test]
+fn members_return_to_the_body_of_a_correct_member_after_a_long_dispute() {
+    let (mut federation, entry) = commit_body();
+    federation.erase_body(1..4, &entry);
+    federation.commit_votes(3, 100);
+    federation.network.run_for(Duration::from_secs(1));
+    let (configuration_number, mut seal) =
+        federation.network.get_process(3).status.sealing.attested_seal.unwrap();
+    seal.table_digest.0[0] ^= 1;
+    federation.commit(&[sign_record(&federation, 3, &Record::Seal { configuration_number, seal })]);
+    federation.commit_seal_records_of(&[1, 2], 90);
+    let get_seal = |server| federation.network.get_process(server).status.sealing.attested_seal;
+    assert_ne!(get_seal(0), get_seal(1));
+    federation.commit_seal_records_of(&[0, 1, 2], 60);
+    assert!(federation.get_sealed_count() > 0);
+}
+
+#[test]
+fn members_agree_on_a_generation_that_only_some_have_encoded_in_version_8() {
+    let (mut federation, entry) = commit_body_in_version(8);
+    federation.commit_votes(1, 30);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.erase_body(0..4, &entry);
+    (0..2).for_each(|server| federation.network.restart(server));
+    federation.commit_votes(3, 100);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.order_erasure(&federation.read_log(0)[20]);
+    federation.commit_seal_records(5);
+    assert_eq!(federation.get_sealed_count(), 0);
+    federation.activate_version_9();
+    federation.commit_seal_records(20);
+    assert!(federation.get_sealed_count() > 0);
 }

@@ -156,6 +156,22 @@ pub fn join_federation() -> TestFederation {
 }
 
 #[test]
+fn a_joiner_without_idle_cpu_time_fetches_the_tables_at_once_also_after_a_restart() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    federation.seal_segments(20);
+    let durations = (Duration::from_secs(30), Duration::from_millis(1));
+    federation.network.encoding_durations.insert(JOINER, durations);
+    federation.drop_requests(is_backfill);
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    federation.network.restart(JOINER);
+    assert!(federation.get_joiner_log().get_missing_table_size() > Position(2000));
+    federation.drop_requests(|_| false);
+    federation.network.run_for(Duration::from_secs(3));
+    assert_eq!(federation.get_joiner_log().get_missing_table_size(), Position(0));
+}
+
+#[test]
 fn a_joiner_executes_like_its_peers_and_calls_no_skipped_event_absent() {
     let mut federation = join_federation();
     let (log, entries) = (federation.get_joiner_log(), federation.read_log(0));

@@ -10,7 +10,7 @@ use crate::ledger::effects::Effects;
 use crate::ledger::log::Log;
 use crate::ledger::sync::{BodyPoll, Sources};
 use rampart_types::{
-    ConfigurationNumber, Digest, Entry, FederationId, MemberId, Position, Seal, encode,
+    ConfigurationNumber, Digest, Entry, FederationId, MemberId, Position, Seal, ServerSet, encode,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -18,9 +18,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 const MIN_OMISSION_VERSION: u32 = 9;
 /// The wait for absent members, which may have the body, once a quorum lacks it.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The time for which votes may differ before a member encodes again. It doubles for each attempt.
+/// The time for which votes may differ before a member encodes again. It doubles for each attempt
+/// without a limit, so that the attempts of members that have started at different times overlap.
 const MIN_DISPUTE_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_DISPUTE_TIMEOUT: Duration = Duration::from_secs(600);
+/// This attempt, which starts about [`ABSENCE_TIMEOUT`] after the dispute, and every second later one
+/// prefer stubs. A liar can give a body to only some members, so they may agree only without it. Beside a
+/// correct member with the body they may agree only with it, and no member can tell the two cases apart.
+const FIRST_STUB_ATTEMPT: u32 = 3;
 
 /// Returns whether every server that executes `state` follows a seal without a body or a stripe.
 /// Announcements cannot show that: mirrors send none, and a member may return to an earlier release.
@@ -48,11 +52,33 @@ pub(super) struct OmissionRule {
     member_id: Option<MemberId>,
     /// Since when every poll has ended with a missing body.
     blocked_since: Option<Timestamp>,
+    dispute_timer: DisputeTimer,
 }
 
 impl OmissionRule {
     pub fn new(member_id: Option<MemberId>) -> Self {
-        Self { member_id, blocked_since: None }
+        Self { member_id, blocked_since: None, dispute_timer: DisputeTimer::default() }
+    }
+
+    /// Returns whether this member, which attests to `seals`, must look for erased bodies in the first
+    /// unsealed segment.
+    pub fn poll_dispute(
+        &mut self,
+        state: &ControlState,
+        seals: &[(ConfigurationNumber, Seal)],
+        effects: &mut Effects,
+    ) -> bool {
+        self.dispute_timer.poll(state, seals, effects)
+    }
+
+    /// Returns the poll for the bodies of `stubs`.
+    pub fn create_poll(&self, stubs: Vec<Entry>, log: &Log, sources: &Sources) -> BodyPoll {
+        let timeout = sources.get_request_timeout();
+        let mut poll = BodyPoll::new(log.get_federation_id(), timeout, stubs, ServerSet::EMPTY);
+        if self.dispute_timer.prefers_stubs() {
+            poll.defer_bodies();
+        }
+        poll
     }
 
     /// Restarts the wait for absent members, because the encoding has no more work.
@@ -65,7 +91,7 @@ impl OmissionRule {
     /// A seal without a body that a correct member has thus needs more than `f` correct erasers.
     pub fn select_positions(
         &mut self,
-        poll: &BodyPoll,
+        poll: &mut BodyPoll,
         (log, sources): (&Log, &Sources),
         now: Timestamp,
     ) -> BTreeSet<Position> {
@@ -75,40 +101,47 @@ impl OmissionRule {
         let is_member = |it: &&Arc<ControlState>| {
             self.member_id.is_some_and(|id| it.get_configuration().find_member(&id).is_some())
         };
-        let Some(state) = state.filter(is_member) else {
-            return BTreeSet::new();
-        };
         let mut positions = BTreeSet::new();
+        let Some(state) = state.filter(is_member) else {
+            poll.release_bodies(&positions);
+            return positions;
+        };
         for (stub, senders) in poll.iter_missing_bodies() {
             let lacking_count = 1 + (senders & sources.members).len();
             let has_quorum = lacking_count >= log.get_committee().get_quorum()
                 && log.store.is_erased(&stub.get_id())
-                && now >= blocked_since + ABSENCE_TIMEOUT;
+                && (now >= blocked_since + ABSENCE_TIMEOUT || self.dispute_timer.prefers_stubs());
             if stub.position > state.get_seals().get_sealed_size()
                 && (has_quorum || lacking_count >= sources.members.len())
             {
                 tracing::warn!(
                     position = stub.position.0,
-                    "no member supplies an erased body; sealing its stub"
+                    "a quorum lacks an erased body; sealing its stub"
                 );
                 positions.insert(stub.position);
             }
         }
+        poll.release_bodies(&positions);
         positions
     }
 }
 
 /// Measures for how long other members have voted for another seal of the first unsealed segment.
 #[derive(Default)]
-pub(super) struct DisputeTimer {
+struct DisputeTimer {
     segment_index: u64,
-    timeout: Duration,
+    /// The number of timeouts for that segment.
+    attempt_count: u32,
     deadline: Option<Timestamp>,
 }
 
 impl DisputeTimer {
-    /// Returns whether this member, which attests to `seals`, must look for erased bodies in that segment.
-    pub fn poll(
+    /// Returns whether a body that a quorum lacks is omitted although a member supplies it.
+    fn prefers_stubs(&self) -> bool {
+        self.attempt_count.checked_sub(FIRST_STUB_ATTEMPT).is_some_and(|it| it.is_multiple_of(2))
+    }
+
+    fn poll(
         &mut self,
         state: &ControlState,
         seals: &[(ConfigurationNumber, Seal)],
@@ -118,23 +151,25 @@ impl DisputeTimer {
         if segment_index != self.segment_index {
             *self = Self { segment_index, ..Self::default() };
         }
-        if !seals
-            .iter()
-            .any(|(_, it)| state.get_seals().is_disputed(it) && is_omission_supported(state))
-        {
+        let is_disputed = |seal: &Seal| {
+            seal.segment_index == segment_index && state.get_seals().is_disputed(seal)
+        };
+        if !is_omission_supported(state) || !seals.iter().any(|it| is_disputed(&it.1)) {
             self.deadline = None;
             return false;
         }
-        let deadline = *self.deadline.get_or_insert_with(|| {
-            self.timeout = (2 * self.timeout).clamp(MIN_DISPUTE_TIMEOUT, MAX_DISPUTE_TIMEOUT);
-            effects.now + self.timeout
-        });
-        self.deadline.take_if(|_| effects.check_deadline(deadline)).is_some()
+        let timeout = MIN_DISPUTE_TIMEOUT * 2u32.saturating_pow(self.attempt_count);
+        let has_expired =
+            effects.check_deadline(*self.deadline.get_or_insert(effects.now + timeout));
+        if has_expired {
+            (self.deadline, self.attempt_count) = (None, self.attempt_count + 1);
+        }
+        has_expired
     }
 }
 
 /// Returns whether the segment of `stored` lacks a body on this disk, or its table lacks one.
-pub(super) fn has_erased_body(
+fn has_erased_body(
     (federation_id, stores): (&FederationId, &HistoryStores),
     StoredTable { seal, table }: &StoredTable,
     goal: &Goal,
@@ -157,7 +192,46 @@ pub(super) fn has_erased_body(
 
 /// Returns the vote that replaces the one of `member_id` for `seal`, and that no other member can join.
 /// It must be counted before the shard changes, or a quorum could seal fragments that are gone.
-pub(super) fn build_withdrawal(seal: Seal, member_id: MemberId) -> Seal {
+fn build_withdrawal(seal: Seal, member_id: MemberId) -> Seal {
     let table_digest = Digest::compute_blake3(&encode(&(b"rampart/withdrawn_seal/v1", member_id)));
     Seal { table_digest, ..seal }
+}
+
+/// Returns whether the certified state has this member's withdrawal for the first unsealed segment.
+pub(super) fn is_withdrawal_counted(seals: &[(ConfigurationNumber, Seal)], goal: &Goal) -> bool {
+    let (state, configuration) = (&goal.control_state, goal.control_state.get_configuration());
+    let key = (configuration.number, state.get_seals().get_sealed_segment_count());
+    let attestation = seals.iter().find(|it| (it.0, it.1.segment_index) == key);
+    attestation.zip(goal.member_id).is_some_and(|(&(number, seal), member_id)| {
+        let member = configuration.members.iter().find(|it| it.id == member_id);
+        seal == build_withdrawal(seal, member_id)
+            && member.is_some_and(|it| {
+                state.find_missing_seal_record(&it.identity_key, (number, seal)).is_none()
+            })
+    })
+}
+
+/// Withdraws this member's vote in `seals` for the first unsealed segment, if that `is_requested` and an
+/// erased body may be the reason for the dispute. Once the withdrawal is counted, it removes that too,
+/// and returns the index of the segment, which must be encoded again.
+pub(super) fn review_vote(
+    (seals, is_requested): (&mut Vec<(ConfigurationNumber, Seal)>, bool),
+    (federation_id, stores): (&FederationId, &HistoryStores),
+    goal: &Goal,
+) -> Result<Option<u64>, SealingError> {
+    let segment_index = goal.control_state.get_seals().get_sealed_segment_count();
+    let index = seals.iter().position(|it| it.1.segment_index == segment_index);
+    let Some((index, member_id)) = index.zip(goal.member_id) else { return Ok(None) };
+    if is_withdrawal_counted(seals, goal) {
+        seals.remove(index);
+        return Ok(Some(segment_index));
+    }
+    let seal = &mut seals[index].1;
+    if is_requested
+        && let Some(stored) = stores.shards.read_sealed_table(seal)?
+        && has_erased_body((federation_id, stores), &stored, goal)?
+    {
+        *seal = build_withdrawal(*seal, member_id);
+    }
+    Ok(None)
 }

@@ -1,6 +1,6 @@
 //! Starts the jobs that seal the new generations of segments after an erasure (E5).
 
-use super::omission::{OmissionRule, describe_error};
+use super::omission::{OmissionRule, describe_error, is_withdrawal_counted};
 use super::resealing_worker::{Input, ResealingWorker};
 use super::sealer::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use super::worker::{Goal, SealingError};
@@ -12,7 +12,7 @@ use crate::ledger::job::Work;
 use crate::ledger::log::Log;
 use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
 use crate::{Context, Timestamp};
-use rampart_types::{ConfigurationNumber, MemberId, Seal, ServerSet};
+use rampart_types::{ConfigurationNumber, MemberId, Seal};
 use std::{fmt, time::Duration};
 
 /// The wait for data of a sealed stripe after which the other segments get their turn.
@@ -176,24 +176,16 @@ impl Resealer {
             }
             Input::Entries(entries, stubs) => {
                 if !stubs.is_empty() {
-                    let (stubs, timeout) = (std::mem::take(stubs), sources.get_request_timeout());
-                    self.body_poll = Some(BodyPoll::new(
-                        log.get_federation_id(),
-                        timeout,
-                        stubs,
-                        ServerSet::EMPTY,
-                    ));
+                    let stubs = std::mem::take(stubs);
+                    self.body_poll = Some(self.omission_rule.create_poll(stubs, log, sources));
                 }
-                let ended_poll = self.body_poll.take_if(|poll| {
+                if let Some(mut poll) = self.body_poll.take_if(|it| it.poll(sources, effects)) {
+                    worker.omitted_positions =
+                        self.omission_rule.select_positions(&mut poll, (log, sources), effects.now);
                     for entry in poll.take_found_entries() {
                         let index = (entry.position.0 - entries[0].position.0) as usize;
                         entries[index] = entry;
                     }
-                    poll.poll(sources, effects)
-                });
-                if let Some(poll) = ended_poll {
-                    worker.omitted_positions =
-                        self.omission_rule.select_positions(&poll, (log, sources), effects.now);
                 }
                 self.body_poll.is_none()
             }
@@ -213,7 +205,12 @@ impl Resealer {
         if enacted_count == 0 || !self.complete_input(log, fetcher, sources, effects) {
             return;
         }
-        if let Some(worker) = self.worker.as_ref().filter(|worker| !worker.has_tasks()) {
+        let goal = Goal { control_state: control_state.clone(), member_id: self.member_id };
+        if let Some(worker) = self.worker.as_mut().filter(|worker| !worker.has_tasks()) {
+            worker.is_review_requested =
+                self.omission_rule.poll_dispute(control_state, &worker.attested_seals, effects);
+            let is_review_due =
+                worker.is_review_requested || is_withdrawal_counted(&worker.attested_seals, &goal);
             let key = Some(PlanKey {
                 number: control_state.get_configuration().number,
                 enacted_count,
@@ -221,12 +218,14 @@ impl Resealer {
                 sealer_revision,
                 store_revision: worker.get_store_revision(),
             });
-            if self.plan_key == key && !self.retry_at.is_some_and(|it| effects.check_deadline(it)) {
+            if self.plan_key == key
+                && !is_review_due
+                && !self.retry_at.is_some_and(|it| effects.check_deadline(it))
+            {
                 return;
             }
             (self.plan_key, self.retry_at) = (key, None);
         }
-        let goal = Goal { control_state: control_state.clone(), member_id: self.member_id };
         if let Some(worker) = self.worker.take() {
             effects.start_job(Work::Resealing(ResealingJob { worker, goal }));
         }

@@ -1,7 +1,7 @@
 //! The steps that bring the shards of segments to the generations of the enacted orders (E5).
 
 use super::generation::{GenerationBuilder, has_other_stripes};
-use super::omission::is_omission_supported;
+use super::omission::{is_omission_supported, review_vote};
 use super::shard_store::select_spare_indexes;
 use super::worker::{Goal, MAX_STEP_BYTES, SealingError};
 use super::{HistoryStores, StoredTable};
@@ -20,6 +20,8 @@ struct Task {
     shard_generations: BTreeSet<Position>,
     /// The generations of orders that a resume has voided, and that `seal` has replaced since.
     void_generations: BTreeSet<Position>,
+    /// Whether this member has withdrawn its vote for the stored generation.
+    is_disputed: bool,
     has_started_builder: bool,
     /// The stripes of which the builder has stored no fragments.
     skipped_row_indexes: Vec<usize>,
@@ -53,6 +55,8 @@ pub(super) struct ResealingWorker {
     clean_listing: Option<(Option<u64>, Vec<Position>)>,
     /// The seals of new generations whose shards this member has read back.
     pub attested_seals: Vec<(ConfigurationNumber, Seal)>,
+    /// Whether the next plan looks for erased bodies in the first unsealed segment.
+    pub is_review_requested: bool,
 }
 
 impl Task {
@@ -86,6 +90,7 @@ impl ResealingWorker {
             omitted_positions: BTreeSet::new(),
             clean_listing: None,
             attested_seals: Vec::new(),
+            is_review_requested: false,
         }
     }
 
@@ -116,6 +121,8 @@ impl ResealingWorker {
                 && seals.find_generation(seal.first_position..=seal.last_position)
                     == Some(seal.generation)
         });
+        let own_seals = (&mut self.attested_seals, std::mem::take(&mut self.is_review_requested));
+        let disputed_index = review_vote(own_seals, (&self.federation_id, &self.stores), goal)?;
         let mut tables = shards.list_table_generations()?;
         let mut named_seals = Vec::new();
         let unsealed_index = seals.get_sealed_segment_count();
@@ -164,6 +171,7 @@ impl ResealingWorker {
                 table_generations: tables.remove(&seal.segment_index).unwrap_or_default(),
                 shard_generations: stored_shards.remove(&seal.segment_index).unwrap_or_default(),
                 void_generations: BTreeSet::new(),
+                is_disputed: disputed_index == Some(seal.segment_index),
                 has_started_builder: false,
                 skipped_row_indexes: Vec::new(),
             };
@@ -244,7 +252,8 @@ impl ResealingWorker {
         let generation = policy.find_generation(task.get_positions());
         let mut intact_seal = None;
         if !indexes.is_empty() {
-            if let Some(stored) = self.read_table(&task, generation)?
+            if !std::mem::take(&mut task.is_disputed)
+                && let Some(stored) = self.read_table(&task, generation)?
                 && has_other_stripes(&self.stores, &stored, indexes, &task.skipped_row_indexes)?
             {
                 intact_seal = Some(stored.seal);

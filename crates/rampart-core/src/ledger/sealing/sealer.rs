@@ -1,7 +1,7 @@
 //! Starts the jobs of sealing on the ledger's thread, and reports their results.
 
 use super::HistoryStores;
-use super::omission::{DisputeTimer, OmissionRule, describe_error};
+use super::omission::{OmissionRule, describe_error};
 use super::worker::{Goal, SealingError, SealingWorker};
 use crate::ledger::effects::Effects;
 use crate::ledger::job::Work;
@@ -10,7 +10,7 @@ use crate::ledger::sync::{BodyPoll, EntryReply, Sources};
 use crate::ledger::{HaltReason, JobKind, StoreError};
 use crate::{Context, Timestamp};
 use rampart_types::api::StorageStatus;
-use rampart_types::{ConfigurationNumber, MemberId, Position, Seal, ServerSet};
+use rampart_types::{ConfigurationNumber, MemberId, Position, Seal};
 use std::{fmt, time::Duration};
 
 /// The wait after a failed step. It doubles until the encoding gets further than before.
@@ -95,7 +95,6 @@ pub(in crate::ledger) struct Sealer {
     /// Fetches the bodies for which the worker waits.
     body_poll: Option<BodyPoll>,
     omission_rule: OmissionRule,
-    dispute_timer: DisputeTimer,
     /// The position of the last body or corrupt entry that has stopped a step.
     missing_position: Position,
     /// Whether the last step has found no snapshot to continue from.
@@ -129,7 +128,6 @@ impl Sealer {
             busy_since: None,
             body_poll: None,
             omission_rule: OmissionRule::new(member_id),
-            dispute_timer: DisputeTimer::default(),
             missing_position: Position(0),
             lacks_snapshot: false,
             is_skipping: false,
@@ -234,25 +232,24 @@ impl Sealer {
         if self.body_poll.is_none() && !worker.blocking_stubs.is_empty() {
             let (mut stubs, policy) =
                 (std::mem::take(&mut worker.blocking_stubs), log.get_body_policy());
-            stubs.retain(|stub| policy.is_withheld(stub));
-            let timeout = sources.get_request_timeout();
-            self.body_poll =
-                Some(BodyPoll::new(log.get_federation_id(), timeout, stubs, ServerSet::EMPTY));
+            stubs.retain(|it| {
+                policy.is_withheld(it) && !worker.omitted_positions.contains(&it.position)
+            });
+            self.body_poll = Some(self.omission_rule.create_poll(stubs, log, sources));
         }
-        let ended_poll = self.body_poll.take_if(|poll| {
-            for entry in poll.take_found_entries() {
-                worker.fetched_entries.insert(entry.position, entry);
-                self.retry_at = effects.now;
-            }
-            poll.poll(sources, effects)
-        });
-        if let Some(poll) = ended_poll {
-            for position in self.omission_rule.select_positions(&poll, (log, sources), effects.now)
-            {
+        let Some(poll) = &mut self.body_poll else { return };
+        let has_ended = poll.poll(sources, effects);
+        if has_ended {
+            for position in self.omission_rule.select_positions(poll, (log, sources), effects.now) {
                 worker.omitted_positions.insert(position);
                 self.retry_at = effects.now;
             }
         }
+        for entry in poll.take_found_entries() {
+            worker.fetched_entries.insert(entry.position, entry);
+            self.retry_at = effects.now;
+        }
+        self.body_poll.take_if(|_| has_ended);
     }
 
     /// Starts the next job, if one is due. A dormant federation seals nothing (M12).
@@ -279,7 +276,7 @@ impl Sealer {
             && newest_seal.is_some_and(|it| encoded_size + 1 < it.first_position);
         let Some(worker) = &mut self.worker else { return };
         worker.is_review_requested |=
-            self.dispute_timer.poll(control_state, &worker.attested_seals, effects);
+            self.omission_rule.poll_dispute(control_state, &worker.attested_seals, effects);
         let enacted_count = control_state.get_orders().count_enacted_targets();
         let version = control_state.get_configuration().protocol_version;
         let counts = (enacted_count, control_state.get_seals().get_seal_count(), version);
@@ -307,7 +304,10 @@ impl Sealer {
             let is_awaited = storage.pruning_wait.is_some()
                 || (!goal.get_fragment_indexes().is_empty()
                     && encoded_size >= control_state.get_seals().get_sealed_size());
-            let kind = match worker.has_input() {
+            // The seal of an installed snapshot's segment follows it, and no earlier position can be
+            // read before the encoding has recorded that seal.
+            let lacks_base_seal = worker.lacks_base_seal();
+            let kind = match worker.has_input() && !lacks_base_seal {
                 true if !is_overdue => JobKind::Encoding,
                 true if !is_awaited => JobKind::OverdueEncoding,
                 _ => JobKind::History,

@@ -2,7 +2,7 @@
 
 use super::canonical::MissingBody;
 use super::encoder::{EncodedStripe, SegmentEncoder};
-use super::omission::{build_withdrawal, has_erased_body};
+use super::omission::{is_withdrawal_counted, review_vote};
 use super::seal_scanner::SealScanner;
 use super::{HistoryStores, ShardWriter};
 use crate::ledger::StoreError;
@@ -171,6 +171,12 @@ impl SealingWorker {
         self.progress.as_ref().map(|it| it.encoder.get_log_size())
     }
 
+    /// Returns whether the log starts after a segment whose seal is not recorded.
+    pub fn lacks_base_seal(&self) -> bool {
+        let base_size = self.stores.log.get_first_position() - 1;
+        base_size > Position(0) && self.stores.log.find_seal(base_size).is_none()
+    }
+
     pub fn has_input(&self) -> bool {
         self.progress.as_ref().is_some_and(|it| it.input.is_some())
     }
@@ -191,7 +197,7 @@ impl SealingWorker {
             || self.is_read_due(progress, goal)
             || self.is_scan_due(progress, goal)
             || self.is_review_requested
-            || self.is_withdrawal_counted(goal)
+            || is_withdrawal_counted(&self.attested_seals, goal)
     }
 
     /// Returns whether the next entry is stored. An installed snapshot can have skipped it.
@@ -335,39 +341,16 @@ impl SealingWorker {
         Ok(())
     }
 
-    /// Returns whether this member has withdrawn its vote, and the certified state shows that.
-    fn is_withdrawal_counted(&self, goal: &Goal) -> bool {
-        let (state, configuration) = (&goal.control_state, goal.control_state.get_configuration());
-        self.attested_seals.first().zip(goal.member_id).is_some_and(
-            |(&(number, seal), member_id)| {
-                let member = configuration.members.iter().find(|it| it.id == member_id);
-                (number, seal.segment_index) == (configuration.number, goal.get_sealed_count())
-                    && seal == build_withdrawal(seal, member_id)
-                    && member.is_some_and(|it| {
-                        state.find_missing_seal_record(&it.identity_key, (number, seal)).is_none()
-                    })
-            },
-        )
-    }
-
     /// Withdraws a disputed vote if an erased body may be the reason, and then encodes its segment again.
     fn review_attested_seal(&mut self, goal: &Goal) -> Result<(), SealingError> {
         let is_requested = std::mem::take(&mut self.is_review_requested);
         // After a seal, no check may be due that removes it.
         self.attested_seals
             .retain(|it| !is_requested || it.1.segment_index >= goal.get_sealed_count());
-        let Some((&(_, seal), member_id)) = self.attested_seals.first().zip(goal.member_id) else {
-            return Ok(());
-        };
-        if self.is_withdrawal_counted(goal) {
-            (self.progress, self.damaged_index) = (None, Some(seal.segment_index));
-            self.attested_seals.remove(0);
+        let seals = (&mut self.attested_seals, is_requested);
+        if let Some(index) = review_vote(seals, (&self.federation.id, &self.stores), goal)? {
+            (self.progress, self.damaged_index) = (None, Some(index));
             self.omitted_positions.clear();
-        } else if is_requested
-            && let Some(stored) = self.stores.shards.read_sealed_table(&seal)?
-            && has_erased_body((&self.federation.id, &self.stores), &stored, goal)?
-        {
-            self.attested_seals[0].1 = build_withdrawal(seal, member_id);
         }
         Ok(())
     }

@@ -11,7 +11,8 @@ use crate::link::Backoff;
 use rampart_types::{
     Entry, ErasureOrder, ErasureTarget, FederationId, OrderStage, Position, ServerIndex, ServerSet,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// One poll for stored stubs covers this many positions, because a reply has all entries between them.
 const MAX_POLLED_POSITION_COUNT: u64 = 64;
@@ -26,6 +27,8 @@ pub(in crate::ledger) struct BodyPoll {
     /// Each stub without a body so far, and the peers that have sent it.
     stubs: BTreeMap<Position, (Entry, ServerSet)>,
     found_entries: Vec<Entry>,
+    /// The complete entries that have arrived, if all peers are asked nevertheless.
+    deferred_entries: Option<BTreeMap<Position, Entry>>,
 }
 
 impl BodyPoll {
@@ -39,7 +42,18 @@ impl BodyPoll {
         let mut peers = PeerPoll::new(federation_id, timeout);
         peers.asked_peers = senders;
         let stubs = stubs.into_iter().map(|stub| (stub.position, (stub, senders))).collect();
-        Self { peers, stubs, found_entries: Vec::new() }
+        Self { peers, stubs, found_entries: Vec::new(), deferred_entries: None }
+    }
+
+    /// Treats each body as missing until [`Self::release_bodies`], so that all peers are asked.
+    pub fn defer_bodies(&mut self) {
+        self.deferred_entries.get_or_insert_default();
+    }
+
+    /// Makes the deferred bodies found ones, except those at `omitted_positions`.
+    pub fn release_bodies(&mut self, omitted_positions: &BTreeSet<Position>) {
+        let entries = self.deferred_entries.take().unwrap_or_default().into_values();
+        self.found_entries.extend(entries.filter(|it| !omitted_positions.contains(&it.position)));
     }
 
     /// Takes `reply` if this poll has requested it.
@@ -60,10 +74,13 @@ impl BodyPoll {
             // An ID omits the signature, so all fields are compared.
             match self.stubs.get_mut(&entry.position).filter(|(it, _)| *it == entry.to_stub()) {
                 Some((_, senders)) if entry.is_stub() => _ = senders.insert(reply.sender),
-                Some(_) => {
-                    self.stubs.remove(&entry.position);
-                    self.found_entries.push(entry);
-                }
+                Some(_) => match &mut self.deferred_entries {
+                    Some(entries) => _ = entries.insert(entry.position, entry),
+                    None => {
+                        self.stubs.remove(&entry.position);
+                        self.found_entries.push(entry);
+                    }
+                },
                 None => {}
             }
         }
