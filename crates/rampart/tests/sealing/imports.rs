@@ -1,9 +1,11 @@
 //! `storage import` beside orders, and from a data directory that was moved away.
 
 use crate::orders::start_cluster_with_policy;
-use crate::register_accounts;
 use crate::stores::{has_exported_body, list_objects, restart_with, save_post, wait_for_export};
-use crate::support::{TestCluster, command::run_rampart, probe::Probe, wait_until};
+use crate::support::{
+    TestCluster, command::run_rampart, mirror::TestMirror, probe::Probe, wait_until,
+};
+use crate::{register_accounts, wait_for_seals};
 use rampart_server::stores::HistorySource;
 use rampart_types::api::DiskLimit;
 use rampart_types::{Entry, Position};
@@ -94,6 +96,40 @@ fn an_import_restores_a_lost_segment_whose_order_is_not_sealed() {
 #[test]
 fn an_import_restores_a_lost_segment_whose_order_was_sealed_without_its_stripes() {
     import_after_order(9);
+}
+
+#[test]
+fn an_import_restores_a_stripe_that_was_sealed_with_a_stub_from_a_source_with_or_without_the_body()
+{
+    let mut cluster = start_cluster_with_policy();
+    let directory = cluster.get_directory().to_owned();
+    let mirror = TestMirror::start(&cluster, &cluster.get_urls());
+    let position = save_post(&cluster);
+    mirror.wait_for_status("has the post", |it| {
+        it["committed_position"].as_u64() >= Some(position.0)
+    });
+    for server in 0..4 {
+        wait_until("the server has the post", || {
+            Probe::new(&cluster, server).fetch_status().label.committed_position >= position
+        });
+        run_rampart(&directory, &format!("erase --home server-{server} --position {position}"))
+            .expect_success();
+    }
+    run_rampart(&directory, "proposal create --home server-0 --protocol-version 9")
+        .expect_success();
+    register_accounts(&cluster, 10..200);
+    wait_for_seals(&Probe::new(&cluster, 3), 1);
+    let path = cluster.get_home(3).join("data/shard-0-0");
+    wait_until("server 3 has its shard", || path.exists());
+    cluster.kill(3);
+    let expected = fs::read(&path).unwrap();
+    for (url, is_stub) in [(cluster.get_url(0), true), (mirror.url.clone(), false)] {
+        assert_eq!(read_first_stripe(&cluster, &url)[position.0 as usize - 1].is_stub(), is_stub);
+        fs::remove_file(&path).unwrap();
+        run_rampart(&directory, &format!("storage import {url} --home server-3 --segment 0"))
+            .expect_success();
+        assert!(fs::read(&path).unwrap() == expected);
+    }
 }
 
 /// The resolution of a fork moves `data/` away on all servers of one branch.

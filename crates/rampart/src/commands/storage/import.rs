@@ -5,11 +5,11 @@ use anyhow::{Context as _, Result, bail, ensure};
 use rampart_core::ledger::sealing::{ShardStore, ShardWriter, StoredTable};
 use rampart_server::Home;
 use rampart_server::stores::{HistorySource, ShardLocations, StoreUrl};
-use rampart_storage::{DirectoryStore, FileDisk, read_stored_control_state};
+use rampart_storage::{DirectoryStore, ErasedEvents, FileDisk, read_stored_control_state};
 use rampart_types::fragments::{FragmentSet, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{
-    BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Federation, Position,
+    BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Federation, Position, StripeRow,
 };
 use rayon::prelude::*;
 use std::{io, ops::Range, path::PathBuf, sync::Arc};
@@ -52,6 +52,7 @@ struct Importer {
     shards: ShardStore,
     source: Source,
     policy: BodyPolicy,
+    erased_events: ErasedEvents,
 }
 
 /// Verifies each shard, and replaces those that are missing or damaged.
@@ -89,7 +90,8 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
         segment_indexes.extend(0..sealed_count);
     }
 
-    let mut importer = Importer { shards, source, policy: state.get_body_policy() };
+    let (policy, erased_events) = (state.get_body_policy(), home.read_erased_events()?);
+    let mut importer = Importer { shards, source, policy, erased_events };
     let bar = create_progress_bar("segments", segment_indexes.len() as u64);
     let (mut report, mut failure_count) = (ImportReport::default(), 0);
     for index in bar.wrap_iter(segment_indexes.into_iter()) {
@@ -136,28 +138,70 @@ impl Importer {
         if self.shards.has_intact_shard(&stored, indexes)? {
             return Ok(false);
         }
-        let mut writer = self.shards.extend_shard(index, generation, indexes)?;
+        let writer = self.shards.extend_shard(index, generation, indexes)?;
         let indexes = writer.get_indexes().to_vec();
-        let missing_count = match &mut self.source {
+        let (shards, stored) = (&self.shards, &stored);
+        let mut shard = ImportedShard { shards, stored, writer, errors: Vec::new() };
+        match &mut self.source {
             Source::Entries(source) => {
-                let encoder = ShardEncoder { shards: &self.shards, policy: &self.policy };
-                encoder.encode_shard(source, &stored, &mut writer).map(|()| 0)?
+                let (policy, erased_events) = (&self.policy, &self.erased_events);
+                StripeEncoder { shards, stored, policy, erased_events, indexes: &indexes }
+                    .encode_shard(source, &mut shard)?
             }
-            Source::Shards(source) => copy_shard([source, &self.shards], &stored, &mut writer)?,
-        };
-        let stripe_count = stored.table.rows.len();
-        let message = || format!("the source lacks {missing_count} of its {stripe_count} stripes");
-        ensure!(missing_count < stripe_count, message());
-        self.shards.record_generation(&stored, &self.policy)?;
-        match writer.commit_shard() {
-            // The server has added indexes meanwhile.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists && missing_count == 0 => {
-                return self.restore_shard(index, generation, &indexes);
-            }
-            result => result?,
+            Source::Shards(source) => (0..stored.table.rows.len()).try_for_each(|row_index| {
+                let fragments = read_fragments(source, (stored, row_index), &indexes)?;
+                let message = "the source lacks this member's fragments of a stripe";
+                shard.append_stripe(row_index, fragments.map(Some).context(message))
+            })?,
         }
-        ensure!(missing_count == 0, message());
-        Ok(true)
+        let ImportedShard { writer, errors, .. } = shard;
+        let (missing_count, stripe_count) = (errors.len(), stored.table.rows.len());
+        let result = errors.into_iter().next().map_or(Ok(true), Err);
+        if missing_count == stripe_count {
+            return result;
+        }
+        shards.record_generation(stored, &self.policy)?;
+        match writer.commit_shard() {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
+            // The server has added indexes meanwhile.
+            Err(_) if missing_count == 0 => self.restore_shard(index, generation, &indexes),
+            // The stored shard has some fragments of a missing stripe, and stays.
+            Err(_) => result,
+            Ok(()) => result
+                .with_context(|| format!("{missing_count} of {stripe_count} stripes stay missing")),
+        }
+    }
+}
+
+/// A shard that keeps its other stripes if the source lacks some.
+struct ImportedShard<'a> {
+    shards: &'a ShardStore,
+    stored: &'a StoredTable,
+    writer: ShardWriter,
+    /// The reason for each missing stripe.
+    errors: Vec<anyhow::Error>,
+}
+
+impl ImportedShard<'_> {
+    /// Appends `fragments`, or else the stored ones. `Ok(None)` stands for a stripe with a decoding spare.
+    fn append_stripe(
+        &mut self,
+        row_index: usize,
+        fragments: Result<Option<FragmentSet>>,
+    ) -> io::Result<()> {
+        let (writer, table) = (&mut self.writer, &self.stored.table);
+        if let Ok(Some(fragments)) = fragments {
+            return writer.append_stripe(&fragments);
+        }
+        let own = read_fragments(self.shards, (self.stored, row_index), writer.get_indexes())?;
+        match (own, fragments) {
+            (Some(own), _) => writer.append_stripe(&own),
+            (None, Ok(_)) => writer.append_spared_stripe(table, row_index),
+            (None, Err(error)) => {
+                self.errors.push(error);
+                writer.append_lost_stripe(table, row_index)
+            }
+        }
     }
 }
 
@@ -172,82 +216,65 @@ fn read_fragments(
     Ok(set.filter(|it| it.get_indexes() == indexes))
 }
 
-/// Appends each stripe from the first of `stores` that has it, and returns the number of the others.
-fn copy_shard(
-    stores: [&ShardStore; 2],
-    stored: &StoredTable,
-    writer: &mut ShardWriter,
-) -> io::Result<usize> {
-    let mut missing_count = 0;
-    for row_index in 0..stored.table.rows.len() {
-        let read_copy = |it| read_fragments(it, (stored, row_index), writer.get_indexes());
-        match stores.into_iter().find_map(|it| read_copy(it).transpose()).transpose()? {
-            Some(fragments) => writer.append_stripe(&fragments)?,
-            None => {
-                writer.append_lost_stripe(&stored.table, row_index)?;
-                missing_count += 1;
-            }
-        }
-    }
-    Ok(missing_count)
-}
-
-struct ShardEncoder<'a> {
+struct StripeEncoder<'a> {
     shards: &'a ShardStore,
+    stored: &'a StoredTable,
     policy: &'a BodyPolicy,
+    erased_events: &'a ErasedEvents,
+    indexes: &'a [u16],
 }
 
-impl ShardEncoder<'_> {
-    fn encode_shard(
-        &self,
-        source: &mut HistorySource,
-        stored: &StoredTable,
-        writer: &mut ShardWriter,
-    ) -> Result<()> {
-        let (StoredTable { seal, table }, indexes) = (stored, writer.get_indexes().to_vec());
+impl StripeEncoder<'_> {
+    fn encode_shard(&self, source: &mut HistorySource, shard: &mut ImportedShard) -> Result<()> {
+        let StoredTable { seal, table } = self.stored;
         let entry_count =
-            (seal.last_position + 1 - seal.first_position.0).0 / table.rows.len() as u64;
+            (seal.last_position.0 + 1 - seal.first_position.0) / table.rows.len() as u64;
         let (mut position, mut batch, mut batch_bytes) = (seal.first_position, Vec::new(), 0);
         for (row_index, row) in table.rows.iter().enumerate() {
             batch.push((row_index, read_stripe(source, position, entry_count)?));
             (position, batch_bytes) =
                 (position + entry_count, batch_bytes + u64::from(row.byte_count));
-            if batch_bytes < BATCH_BYTES && position <= seal.last_position {
-                continue;
-            }
-            let encode = |(row_index, entries): (usize, Vec<Entry>)| {
-                Ok((row_index, self.encode_entries((stored, row_index), entries, &indexes)?))
-            };
-            for stripe in batch.par_drain(..).map(encode).collect::<Result<Vec<_>>>()? {
-                match stripe {
-                    (_, Some(fragments)) => writer.append_stripe(&fragments)?,
-                    (row_index, None) => writer.append_spared_stripe(table, row_index)?,
+            if batch_bytes >= BATCH_BYTES || position > seal.last_position {
+                let encode = |(index, entries)| (index, self.encode_entries(index, entries));
+                for (index, fragments) in batch.par_drain(..).map(encode).collect::<Vec<_>>() {
+                    shard.append_stripe(index, fragments)?;
                 }
+                batch_bytes = 0;
             }
-            batch_bytes = 0;
         }
         Ok(())
     }
 
-    /// Returns the fragments with `indexes` of the sealed form of `entries`. If that form has a body
-    /// which an order has since erased, it stores a spare that decodes the other entries instead.
-    fn encode_entries(
+    /// Returns the fragments of `entries` without the bodies that `is_dropped` selects, if that is the
+    /// sealed form of `row`.
+    fn encode_form(
         &self,
-        (stored, row_index): (&StoredTable, usize),
-        mut entries: Vec<Entry>,
-        indexes: &[u16],
-    ) -> Result<Option<FragmentSet>> {
-        let row = &stored.table.rows[row_index];
+        row: &StripeRow,
+        entries: &[Entry],
+        is_dropped: impl Fn(&Entry) -> bool,
+    ) -> Option<FragmentSet> {
         let mut bytes = Vec::with_capacity(row.byte_count as usize);
-        for entry in &mut entries {
-            if self.policy.drops_body_in_generation(entry, stored.seal.generation) {
-                entry.remove_body();
+        for entry in entries {
+            let generation = self.stored.seal.generation;
+            match self.policy.drops_body_in_generation(entry, generation) || is_dropped(entry) {
+                true => entry.to_stub().encode_into(&mut bytes),
+                false => entry.encode_into(&mut bytes),
             }
-            entry.encode_into(&mut bytes);
         }
-        let (fragment_root, fragments) = encode_stripe(&bytes, indexes);
-        if fragment_root == row.fragment_root {
-            return Ok(Some(fragments));
+        let (fragment_root, fragments) = encode_stripe(&bytes, self.indexes);
+        (fragment_root == row.fragment_root).then_some(fragments)
+    }
+
+    /// Returns the fragments of the sealed form of `entries`. If that form has a body which an order has
+    /// since erased, it stores a spare that decodes the other entries instead.
+    fn encode_entries(&self, row_index: usize, entries: Vec<Entry>) -> Result<Option<FragmentSet>> {
+        let row = &self.stored.table.rows[row_index];
+        // The members may have sealed the stubs of the bodies that this one has erased (E6).
+        let is_erased = |entry: &Entry| self.erased_events.contains_key(&entry.get_id());
+        let fragments = (self.encode_form(row, &entries, |_| false))
+            .or_else(|| self.encode_form(row, &entries, is_erased));
+        if fragments.is_some() {
+            return Ok(fragments);
         }
         if let Some(stub) = entries.iter().find(|entry| self.policy.is_withheld(entry)) {
             bail!("the source withholds the body at position {}; use another", stub.position);
@@ -262,7 +289,7 @@ impl ShardEncoder<'_> {
             entries[0].position
         );
         self.shards.extend_spare(&entries, self.policy, &Vec::from_iter(DECODING_INDEXES))?;
-        Ok(read_fragments(self.shards, (stored, row_index), indexes)?)
+        Ok(None)
     }
 }
 
