@@ -511,6 +511,28 @@ fn sealing_waits_for_no_pause_of_a_server_that_is_short_of_cpu_time() {
 }
 
 #[test]
+fn a_disk_that_is_too_small_for_the_retained_segments_halts_no_server() {
+    const FREE_BYTES: usize = 512 << 10;
+    let mut federation = TestFederation::start_with_stripes(4, 4, STRIPE_ENTRY_COUNT);
+    federation.set_disk_limit(3, DiskLimit::Bytes(1));
+    federation.seal_segments(6);
+    let disk = federation.network.servers[3].disk.clone();
+    disk.create_file("other-data").unwrap().write_at(0, &vec![0; FREE_BYTES * 16]).unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes() + FREE_BYTES as u64));
+    for count in 7..24 {
+        federation.seal_segments(count);
+        federation.network.run_for(Duration::from_secs(2));
+        let halt_reason = &federation.network.get_process(3).halt_reason;
+        assert!(halt_reason.is_none(), "{halt_reason:?}");
+    }
+    assert!(federation.get_storage(3).is_full);
+    federation.network.restart(3);
+    federation.seal_segments(26);
+    assert_eq!(federation.get_stored_index(3), federation.certificates.len() as u64);
+    assert!(federation.can_serve_entries(3, &federation.read_log(0)));
+}
+
+#[test]
 fn a_full_disk_is_pruned_although_the_encoder_is_slower_than_the_log() {
     let mut federation =
         start_with_slow_encoder((Duration::from_secs(1), Duration::from_millis(100)));

@@ -9,9 +9,9 @@ use rampart_types::api::{DiskLimit, PruningWait, StorageStatus};
 use rampart_types::{Position, Seal};
 use std::time::Duration;
 
-/// The newest sealed segments that are never pruned. They continue the kept snapshots.
+/// The newest sealed segments that are pruned only to avoid a halt. They continue the kept snapshots.
 pub const RETAINED_SEGMENT_COUNT: u64 = KEPT_SNAPSHOT_COUNT;
-/// The replay windows that are never pruned, so that a retry of a recent event finds its entry.
+/// The replay windows that are kept likewise, so that a retry of a recent event finds its entry.
 const RETAINED_WINDOW_COUNT: u64 = 2;
 /// The free space that only the logs and rewrites may use: this much, or a sixteenth of a smaller file system.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
@@ -36,6 +36,8 @@ pub struct DiskUsage {
 /// What may be deleted in one step.
 struct PruningRules {
     limit: DiskLimit,
+    /// No segment among this many newest sealed ones.
+    retained_segment_count: u64,
     /// No segment that ends after this position.
     max_position: Position,
     /// The indexes that the segment's shard must have. They are none without room for a shard.
@@ -81,7 +83,8 @@ fn find_prunable_seal(
 ) -> Result<Seal, PruningWait> {
     let seal = stores.log.find_seal(position).ok_or(PruningWait::Unsealed)?;
     // A seal is recorded only after the snapshots of all earlier segments are durable.
-    let is_old = seal.segment_index + RETAINED_SEGMENT_COUNT < stores.log.count_sealed_segments()
+    let is_old = seal.segment_index + rules.retained_segment_count
+        < stores.log.count_sealed_segments()
         && seal.last_position <= rules.max_position;
     is_old.then_some(seal).ok_or(PruningWait::Retention)
 }
@@ -153,6 +156,10 @@ fn run_step(
         && status.max_bytes.and(status.capacity_bytes).is_some_and(|it| status.used_bytes > it);
     if status.is_full {
         rules.fragment_indexes.clear();
+    }
+    // A write would soon fail, and halt the server. A joiner's log has no older entries either.
+    if usage.space.is_some_and(|(free, total)| free < compute_reserve(total) / 2) {
+        (rules.retained_segment_count, rules.max_position) = (1, Position(u64::MAX));
     }
     let outcome =
         if is_due { prune_segment(stores, &mut usage, &rules) } else { Ok(Outcome::Idle) };
@@ -251,6 +258,7 @@ impl Pruner {
         let usage = self.usage.take().filter(|_| !is_measurement_due);
         let rules = PruningRules {
             limit,
+            retained_segment_count: RETAINED_SEGMENT_COUNT,
             max_position: scope.stores.log.get_log_size() - self.retained_entry_count,
             fragment_indexes: scope.goal.get_fragment_indexes().to_vec(),
             // After a fork, a resume needs the stored log.
