@@ -49,4 +49,4 @@ A shard was all or nothing, so one lost stripe would have cost its whole segment
 ## What remains
 
 - A stripe that may be on an absent server keeps the members that lack it `catching_up` until that server returns or an import restores it.
-- A member whose store is emptied while it runs stays `current` until its next request to the store, at most a minute later.
+- A member whose store is emptied while it runs stays `current` until its next request to the store, at most 1 s later for a directory, and 5 s for a bucket.

@@ -9,3 +9,8 @@
   A repair without the operator cannot tell an empty disk from a volume that is not mounted.
 - **Tests:** `shards::a_member_with_a_replaced_store_is_ready_only_while_its_peers_leave_slack` on real processes, and `a_store_is_confirmed_from_its_first_answer_until_its_marker_is_missing`.
 - **Cost:** without slack, a member that restarts during an outage of its store, or whose volume is unmounted, is not `current` until the store returns.
+
+## A store that is emptied while its member runs
+
+The member stayed `current`, and `fault_margin` one too high, for up to a minute: the interval of the mover's passes. An idle mover now reads the marker every second, or every 5 s in a bucket, which is the freshness that `current` promises for the log.
+No store notifies its readers, so the delay cannot be 0. The cost is 17,000 `GET`s a day. The test is `an_idle_mover_notices_a_replaced_disk_before_its_next_pass`.

@@ -26,8 +26,8 @@ pub trait ObjectStore: Send + Sync {
         Some(0)
     }
 
-    /// Returns whether a location of the store has never been listed, so that an object which reads as
-    /// missing may exist. It does not block.
+    /// Returns whether a location of the store has never been listed, or refuses to read some objects, so
+    /// that an object which reads as missing may exist. It does not block.
     fn has_unlisted_location(&self) -> bool {
         false
     }

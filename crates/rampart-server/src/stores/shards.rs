@@ -54,6 +54,8 @@ struct Shared {
     certified: Box<dyn CertifiedShards>,
     /// Whether the store of `shard_store_url` has yet to be listed.
     is_target_unlisted: AtomicBool,
+    /// The objects that a reachable store refuses to read. They read as missing, so that repair replaces them.
+    denied_names: Mutex<BTreeSet<String>>,
     /// Whether a store lacks [`Remote::is_confirmed`].
     has_unconfirmed_store: AtomicBool,
     state: Mutex<State>,
@@ -154,6 +156,7 @@ impl ShardLocations {
             reserving_local,
             certified,
             is_target_unlisted: AtomicBool::new(false),
+            denied_names: Mutex::default(),
             has_unconfirmed_store: AtomicBool::new(false),
             state: state.into(),
             signal: Condvar::new(),
@@ -319,16 +322,26 @@ impl Shared {
             let build_error = || add_url(&url, io::Error::other("its last request has failed"));
             let _probe =
                 has_failed.then(|| self.probe.try_lock().ok_or_else(build_error)).transpose()?;
-            let result =
-                match (store.objects.read_object(name, offsets.clone()), url.get_directory()) {
-                    (Err(error), Some(path)) if error.kind() == io::ErrorKind::InvalidData => {
-                        let disk = FileDisk::open_unlocked(path);
-                        disk.and_then(|it| read_with_zero_fill(Arc::new(it), name, offsets))
-                    }
-                    // An empty mount point must not pass for a loss.
-                    (Ok(None), _) => store.check_marker().map(|()| None),
-                    (result, _) => result,
-                };
+            let result = match (
+                store.objects.read_object(name, offsets.clone()),
+                url.get_directory(),
+            ) {
+                (Err(error), Some(path)) if error.kind() == io::ErrorKind::InvalidData => {
+                    let disk = FileDisk::open_unlocked(path);
+                    disk.and_then(|it| read_with_zero_fill(Arc::new(it), name, offsets))
+                }
+                (Err(error), _) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    store.check_marker().map(|()| {
+                        if self.denied_names.lock().insert(name.to_owned()) {
+                            tracing::warn!(name, %url, %error, "the store refuses to read a shard");
+                        }
+                        None
+                    })
+                }
+                // An empty mount point must not pass for a loss.
+                (Ok(None), _) => store.check_marker().map(|()| None),
+                (result, _) => result,
+            };
             let result = self.observe_request(&store, result);
             match result.inspect_err(|_| self.request_pass()).map_err(|it| add_url(&url, it))? {
                 Some(bytes) => return Ok(Some(bytes)),
@@ -349,6 +362,9 @@ impl ObjectStore for ShardLocations {
         loop {
             let move_count = self.0.state.lock().move_count;
             let bytes = self.0.read_first_copy(name, &offsets)?;
+            if bytes.is_some() {
+                self.0.denied_names.lock().remove(name);
+            }
             if bytes.is_some() || self.0.state.lock().move_count == move_count {
                 return Ok(bytes);
             }
@@ -366,6 +382,7 @@ impl ObjectStore for ShardLocations {
         // The oldest copy goes first, so that a failure exposes none.
         self.0.run_exclusively(name, || {
             self.0.remove_remote_copies(name, None)?;
+            self.0.denied_names.lock().remove(name);
             self.0.local.remove_object(&format_moving_name(name))?;
             self.0.local.remove_object(name)
         })
@@ -390,7 +407,7 @@ impl ObjectStore for ShardLocations {
     }
 
     fn has_unlisted_location(&self) -> bool {
-        self.0.is_target_unlisted.load(Relaxed)
+        self.0.is_target_unlisted.load(Relaxed) || !self.0.denied_names.lock().is_empty()
     }
 
     fn has_unconfirmed_location(&self) -> bool {

@@ -13,8 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{collections::BTreeSet, io, sync::Arc};
 
-/// An idle mover checks the store and `data/` this often, with one request.
+/// An idle mover checks the store and `data/` this often.
 const CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// In between it reads the marker of a directory, or of a bucket, this often. An operator who has
+/// replaced the store's disk must not see this member as `current`.
+const DIRECTORY_MARKER_INTERVAL: Duration = Duration::from_secs(1);
+const BUCKET_MARKER_INTERVAL: Duration = Duration::from_secs(5);
 /// A new listing finds objects that others have deleted. It takes a request for 1,000 shards.
 const LISTING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A pass over an earlier store ends after this time, so that new shards do not fill `data/`.
@@ -30,6 +34,11 @@ pub(crate) struct ShardMover {
     /// The store of `url`, once it is claimed and recorded.
     target: Option<OwnedStore>,
     listed_at: Instant,
+}
+
+/// Returns whether `error` may concern only one object, as a bad sector or an archived object does.
+fn is_object_unreadable(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied)
 }
 
 impl ShardMover {
@@ -49,8 +58,27 @@ impl ShardMover {
         let mut retry_delay = RetryDelay::default();
         loop {
             if retry_delay.handle_result(self.run_pass(), &self.report) {
-                let (shared, mut state) = (&self.shared, self.shared.state.lock());
-                shared.signal.wait_while_for(&mut state, |it| !it.is_pass_due, CHECK_INTERVAL);
+                self.wait_for_pass();
+            }
+        }
+    }
+
+    /// Returns once a pass is due, or the marker of the configured store cannot be read.
+    pub(super) fn wait_for_pass(&self) {
+        let (shared, started_at) = (&self.shared, Instant::now());
+        let interval = match self.url.as_ref().and_then(StoreUrl::get_directory) {
+            Some(_) => DIRECTORY_MARKER_INTERVAL,
+            None => BUCKET_MARKER_INTERVAL,
+        };
+        loop {
+            let mut state = shared.state.lock();
+            shared.signal.wait_while_for(&mut state, |it| !it.is_pass_due, interval);
+            let is_due = state.is_pass_due || started_at.elapsed() >= CHECK_INTERVAL;
+            drop(state);
+            let is_failing =
+                |it: &OwnedStore| shared.observe_request(it, it.check_marker()).is_err();
+            if is_due || self.target.as_ref().is_some_and(is_failing) {
+                return;
             }
         }
     }
@@ -71,7 +99,7 @@ impl ShardMover {
             match self.shared.run_exclusively(name, || self.move_shard(name)) {
                 Ok(()) => pending_count -= 1,
                 // One unreadable shard must not hold up the others.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => result = Err(error),
+                Err(error) if is_object_unreadable(&error) => result = Err(error),
                 Err(error) => return Err(error),
             }
             self.report.set_pending_count(pending_count);
@@ -125,8 +153,9 @@ impl ShardMover {
         let state = self.shared.state.lock();
         let marker = state.remotes.iter().find(|it| it.url == *url).map(|it| it.marker.clone());
         drop(state);
-        let remote =
+        let mut remote =
             self.list_store(url, marker.as_deref()).map_err(|it| self.record_error(url, it))?;
+        self.complete_copy(&mut remote).map_err(|error| add_url(url, error))?;
         let target = remote.listing.as_ref().ok().map(|(store, _)| store.clone());
         // An earlier URL with this marker is the same store, and a move would delete the only copy.
         self.update_remotes(|remotes| {
@@ -135,6 +164,36 @@ impl ShardMover {
         })?;
         (self.target, self.listed_at) = (target, Instant::now());
         self.shared.is_target_unlisted.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Adds the shards that `remote` lacks from another URL with its marker, which it is about to replace.
+    /// An operator's copy of a store can be incomplete or older. A URL that does not answer was moved.
+    fn complete_copy(&self, remote: &mut Remote) -> io::Result<()> {
+        let state = self.shared.state.lock();
+        let earlier =
+            state.remotes.iter().find(|it| it.marker == remote.marker && it.url != remote.url);
+        let earlier_url = earlier.map(|it| it.url.clone());
+        drop(state);
+        let source = earlier_url.and_then(|it| it.open_store(None).ok());
+        let (Some(source), Ok((target, names))) = (source, &mut remote.listing) else {
+            return Ok(());
+        };
+        let source = OwnedStore { objects: source, marker: target.marker.clone() };
+        let listing =
+            source.check_marker().and_then(|()| source.objects.list_objects(SHARD_PREFIX));
+        let mut missing_names = listing.unwrap_or_default();
+        missing_names.retain(|it| !names.contains(it));
+        while let Some(name) = missing_names.pop() {
+            self.report.set_pending_count(missing_names.len() + 1);
+            let reader = ObjectReader::new(source.objects.clone(), &name);
+            match copy_object(reader, &target.objects, &name) {
+                Err(error) if is_object_unreadable(&error) => {
+                    tracing::warn!(name, %error, "cannot copy a shard; peers will repair it")
+                }
+                result => _ = names.insert(result.map(|()| name)?),
+            }
+        }
         Ok(())
     }
 
@@ -288,7 +347,7 @@ impl ShardMover {
             return Ok(false);
         }
         let stored = match ShardStore::read_header(&*target.objects, name) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Vec::new(),
+            Err(error) if is_object_unreadable(&error) => Vec::new(),
             result => result?.unwrap_or_default(),
         };
         let local =

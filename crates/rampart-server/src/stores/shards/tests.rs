@@ -152,6 +152,23 @@ fn another_url_of_the_same_store_deletes_nothing() {
 }
 
 #[test]
+fn a_return_to_an_older_copy_of_the_store_keeps_the_newer_shards() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    fs::create_dir(fixture.get_path("copy")).unwrap();
+    for entry in fs::read_dir(fixture.get_path("first")).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), fixture.get_path("copy").join(entry.file_name())).unwrap();
+    }
+    let (shards, mut mover) = fixture.start_server(Some("copy"));
+    write_shard(&shards, "shard-2-0", "two");
+    mover.run_pass().unwrap();
+    let (shards, mut mover) = fixture.start_server(Some("first"));
+    mover.run_pass().unwrap();
+    assert_eq!(read_shard(&shards, "shard-2-0").as_deref(), Some("two"));
+    assert_eq!(["first", "copy"].map(|it| fixture.list_shards(it).len()), [3, 3]);
+}
+
+#[test]
 fn a_wrong_setting_leaves_all_shards_readable() {
     let fixture = Fixture::new();
     fixture.fill_first_store();

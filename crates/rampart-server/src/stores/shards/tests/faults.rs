@@ -212,3 +212,61 @@ fn a_store_is_confirmed_from_its_first_answer_until_its_marker_is_missing() {
         assert!(shards.has_unconfirmed_location(), "{store_name:?}");
     }
 }
+
+#[test]
+fn an_idle_mover_notices_a_replaced_disk_before_its_next_pass() {
+    let fixture = Fixture::new();
+    let (shards, mover) = fixture.fill_first_store();
+    fixture.set_mounted(false);
+    fs::create_dir_all(fixture.get_path("first")).unwrap();
+    mover.wait_for_pass();
+    assert!(shards.has_unconfirmed_location() && shards.get_revision().is_none());
+}
+
+/// Refuses to read `shard-0-0`, as a bucket does after a rule has archived it.
+struct DenyingStore(Arc<dyn ObjectStore>);
+
+impl ObjectStore for DenyingStore {
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        match name {
+            "shard-0-0" => Err(io::ErrorKind::PermissionDenied.into()),
+            _ => self.0.read_object(name, offsets),
+        }
+    }
+
+    fn create_object(&self, name: &str) -> io::Result<Box<dyn ObjectWriter>> {
+        self.0.create_object(name)
+    }
+
+    fn remove_object(&self, name: &str) -> io::Result<()> {
+        self.0.remove_object(name)
+    }
+
+    fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.0.list_objects(prefix)
+    }
+}
+
+#[test]
+fn a_refused_object_blocks_no_other_shard_and_can_be_repaired_but_is_not_lost() {
+    let fixture = Fixture::new();
+    fixture.fill_first_store();
+    // This pass only lists the earlier store.
+    fs::write(fixture.get_path("second"), "").unwrap();
+    let (shards, mut mover) = fixture.start_server(Some("second"));
+    mover.run_pass().unwrap_err();
+    fs::remove_file(fixture.get_path("second")).unwrap();
+    let mut state = shards.0.state.lock();
+    let (store, _) = state.remotes[0].listing.as_mut().unwrap();
+    store.objects = Arc::new(DenyingStore(store.objects.clone()));
+    drop(state);
+
+    check_error(mover.run_pass(), "permission denied");
+    assert_eq!(fixture.list_shards("second"), ["shard-1-0"]);
+    assert_eq!(read_shard(&shards, "shard-0-0"), None);
+    assert!(shards.has_unlisted_location() && shards.get_revision().is_some());
+    write_shard(&shards, "shard-0-0", "zero");
+    mover.run_pass().unwrap();
+    check_shards(&shards, ["zero", "one"]);
+    assert!(!shards.has_unlisted_location());
+}
