@@ -728,6 +728,7 @@ components:
         is_connected: { type: boolean }
         absent_ms: { $ref: "#/components/schemas/Count" }
         absent_days: { $ref: "#/components/schemas/Count" }
+        lacks_shards: { type: boolean }
     ProposalsReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]

@@ -55,7 +55,9 @@ pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult 
     let peers = api.handle.list_peers().into_iter().filter(|peer| peer.is_connected);
     let connected = peers.map(|peer| peer.index).chain(api.handle.get_member_index()).collect();
     let report = api.handle.get_member_report();
-    describe_state(api, request, move |state| describe_members(state, connected, &report)).await
+    let shards = api.handle.get_ledger_status().shards;
+    let describe = move |state: &_| describe_members(state, connected, shards, &report);
+    describe_state(api, request, describe).await
 }
 
 pub(super) async fn get_proposals(api: &Arc<Api>, request: &Request) -> ApiResult {
@@ -77,12 +79,19 @@ async fn describe_state<T: Serialize>(
 fn describe_members(
     state: &ControlState,
     connected: ServerSet,
+    shards: rampart_core::ledger::ShardStatus,
     report: &MemberReport,
 ) -> MembersReply {
     let configuration = state.get_configuration();
     let members = configuration.iter_members().map(|(index, member)| {
         let announcement = state.get_announcement(&member.identity_key);
         let absent_ms = report.absent_ms.get(&member.id).copied().unwrap_or(0);
+        let complete_configuration = state.iter_retained_configurations().next();
+        let is_new = complete_configuration.is_some_and(|it| it.find_member(&member.id).is_none());
+        let lacks_shards = (is_new
+            && state.find_missing_holding_record(&member.identity_key).is_some())
+            || (shards.configuration_number == configuration.number
+                && shards.members_without_shards.contains(index));
         MemberStatus {
             index,
             member: member.clone(),
@@ -92,6 +101,7 @@ fn describe_members(
             is_connected: connected.contains(index),
             absent_ms,
             absent_days: state.convert_to_days(absent_ms),
+            lacks_shards: Some(lacks_shards),
         }
     });
     MembersReply {

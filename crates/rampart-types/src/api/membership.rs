@@ -41,6 +41,9 @@ pub struct MemberStatus {
     pub absent_ms: u64,
     /// The same in whole periods of `day_min_duration_ms`.
     pub absent_days: u64,
+    /// Whether it has reported lost shards, or has joined and not yet stated `holding`. `None` from 0.4.0.
+    #[serde(default)]
+    pub lacks_shards: Option<bool>,
 }
 
 /// The summary of the members and proposals in `GET /v1/status`.

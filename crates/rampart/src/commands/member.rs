@@ -67,6 +67,8 @@ pub async fn run_member_command(command: MemberCommand, output: Output) -> Resul
                 count > min_count,
                 "the federation has {count} members, and min_member_count is {min_count}; propose a replacement, or a lower min_member_count"
             );
+            let removal = rampart_types::Action::Remove(session.get_own_member().id);
+            super::shard_holders::check_shard_holders(&session, &[removal]).await?;
             send_request(&session, RequestAction::Leave, output).await
         }
         MemberCommand::SetOperatorKey { request, key } => {

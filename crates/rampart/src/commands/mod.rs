@@ -15,6 +15,7 @@ pub mod member;
 pub mod migrate;
 pub mod present;
 pub mod proposal;
+mod shard_holders;
 pub mod sign;
 pub mod status;
 pub mod storage;

@@ -1,6 +1,7 @@
 //! `rampart proposal create`, `list` and `vote`.
 
 use super::control_session::{ControlSession, HomeArguments, ListArguments};
+use super::shard_holders::check_shard_holders;
 use crate::{
     ceremony::read_descriptor,
     output::{Output, print_diagnostic},
@@ -124,6 +125,7 @@ async fn create_proposal(
             _ => {}
         }
     }
+    check_shard_holders(session, &actions).await?;
     let id = session.submit_record(&Record::Propose(actions)).await?;
     let proposal = fetch_proposal(session, id).await.context(
         "cannot find the new proposal; it has no effect while this member's previous one suspends erasures",
@@ -235,13 +237,16 @@ async fn cast_vote(
     choice: Choice,
     output: Output,
 ) -> Result<()> {
-    let ProposalStatus { progress, yes_votes, no_votes, .. } =
+    let ProposalStatus { progress, actions, yes_votes, no_votes } =
         fetch_proposal(session, proposal_id).await?;
     if matches!(progress.stage, StageName::Void | StageName::Activated) {
         bail!("proposal {proposal_id} is {}: {}", progress.stage, progress.reason);
     }
     let is_yes = choice == Choice::Yes;
     if !(if is_yes { yes_votes } else { no_votes }).contains(&session.own_index) {
+        if is_yes {
+            check_shard_holders(session, &actions).await?;
+        }
         session.submit_record(&Record::Vote { proposal_id, is_yes }).await?;
     }
     print_proposal(session, proposal_id, output).await

@@ -86,3 +86,14 @@ fn a_handover_waits_for_no_unsealed_body_that_all_members_have_erased() {
     federation.pass_proposal(&[0, 1, 2, 3], "--remove server-4 --set min_member_count=4");
     federation.wait_for_status(4, "role", "removed");
 }
+
+#[test]
+fn a_removal_that_leaves_too_few_shards_gets_a_warning_and_cannot_ignore_the_churn_limit() {
+    let federation = TestFederation::start(4, 4);
+    let arguments = "proposal create --set min_member_count=1 --remove server-1 --remove server-2 \
+                     --remove server-3";
+    let reason = "of the reachable members with shards, but 2 are needed";
+    federation.run_as(0, &format!("{arguments} --ignore-churn-limit")).expect_failure(1, reason);
+    let result = federation.run_as(0, arguments);
+    assert!(result.exit_code == Some(0) && result.stderr.contains(reason), "{result:?}");
+}
