@@ -1,7 +1,7 @@
 //! A deterministic in-memory [`Disk`] with injectable faults.
 
 use parking_lot::Mutex;
-use rampart_storage::{Disk, DiskFile};
+use rampart_storage::{Disk, DiskFile, NameFilter};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -395,10 +395,20 @@ impl Disk for MemoryDisk {
     }
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
+        self.list_selected_files(&|_| true)
+    }
+
+    fn list_selected_files(&self, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
         let mut state = self.0.lock();
         state.listing_count += 1;
-        let files = state.files.iter();
+        let files = state.files.iter().filter(|(name, _)| is_selected(name));
         Ok(files.map(|(name, inode)| (name.clone(), inode.lock().bytes.len() as u64)).collect())
+    }
+
+    fn list_names(&self, is_selected: NameFilter) -> io::Result<Vec<String>> {
+        let mut state = self.0.lock();
+        state.listing_count += 1;
+        Ok(state.files.keys().filter(|name| is_selected(name)).cloned().collect())
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -3,12 +3,12 @@
 //! A stripe is padded with zeros to a multiple of 16 KiB, and encoded in blocks, which bounds the
 //! encoder's memory. A fragment is the concatenation of one recovery shard of each block.
 
-use crate::merkle::{MerkleFrontier, hash_children};
+use crate::merkle::{MerkleFrontier, hash_pairs};
 use crate::{DECODING_FRAGMENT_COUNT, Digest, FRAGMENT_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::reed_solomon::engine::{DefaultEngine, Engine, ShardsRefMut};
 use commonware_cryptography::reed_solomon::rate::{LowRateDecoder, RateDecoder};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The bytes that the codec processes at once in each shard.
 const SYMBOL_BYTES: usize = 64;
@@ -23,9 +23,9 @@ pub fn compute_fragment_length(stripe_length: usize) -> usize {
     stripe_length.div_ceil(DECODING_FRAGMENT_COUNT * SYMBOL_BYTES) * SYMBOL_BYTES
 }
 
-/// The nodes of a Merkle tree over the fragments. The root is node 1, and the children of node `i`
-/// are `2i` and `2i + 1`.
-type Nodes = BTreeMap<u16, Digest>;
+/// Nodes of a Merkle tree over the fragments, in ascending order. The root is node 1, and the children
+/// of node `i` are `2i` and `2i + 1`.
+type Nodes = Vec<(u16, Digest)>;
 
 /// Some fragments of one stripe, with the Merkle nodes that tie them to its fragment root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,14 +47,40 @@ pub struct VerifiedFragments {
 
 /// Returns the nodes that a proof of the fragments `indexes` consists of, in ascending order.
 fn list_proof_nodes(indexes: &[u16]) -> Vec<u16> {
-    let mut ancestors = BTreeSet::new();
+    const WORD_BITS: usize = u64::BITS as usize;
+    const EVEN_BITS: u64 = u64::MAX / 3;
+    let mut ancestors = [0u64; 2 * FRAGMENT_COUNT / WORD_BITS];
     for index in indexes {
-        let mut node = FRAGMENT_COUNT as u16 + index;
-        while node > 1 && ancestors.insert(node) {
+        let mut node = FRAGMENT_COUNT + usize::from(*index);
+        while node > 1 && ancestors[node / WORD_BITS] >> (node % WORD_BITS) & 1 == 0 {
+            ancestors[node / WORD_BITS] |= 1 << (node % WORD_BITS);
             node /= 2;
         }
     }
-    ancestors.iter().map(|node| node ^ 1).filter(|node| !ancestors.contains(node)).collect()
+    let mut nodes = Vec::new();
+    for (first_node, word) in (0..).step_by(WORD_BITS).zip(ancestors) {
+        let mut siblings = ((word & EVEN_BITS) << 1 | (word >> 1) & EVEN_BITS) & !word;
+        while siblings != 0 {
+            nodes.push(first_node + siblings.trailing_zeros() as u16);
+            siblings &= siblings - 1;
+        }
+    }
+    nodes
+}
+
+/// Returns `leaves`, the nodes of their `proof`, and all their ancestors.
+fn compute_ancestors(leaves: Nodes, mut proof: Nodes) -> Nodes {
+    let (mut level, mut lower_levels) = (leaves, Vec::new());
+    for depth in (1..=FRAGMENT_COUNT.ilog2()).rev() {
+        level.extend(proof.drain(proof.partition_point(|it| it.0 < 1 << depth)..));
+        level.sort_by_key(|it| it.0);
+        let pairs = level.as_chunks::<2>().0;
+        let hashes = hash_pairs(pairs.iter().map(|[left, right]| [left.1, right.1]));
+        let parents = pairs.iter().map(|[left, _]| left.0 / 2).zip(hashes).collect();
+        lower_levels.push(std::mem::replace(&mut level, parents));
+    }
+    lower_levels.iter().rev().for_each(|nodes| level.extend_from_slice(nodes));
+    level
 }
 
 /// Adds one piece of each fragment to its leaf, which is a chain of the hashes of its pieces.
@@ -176,13 +202,9 @@ impl FragmentSet {
             extend_leaves(&mut leaves, &pieces.collect::<Vec<_>>());
         }
         let proof = proof.as_chunks().0.iter().copied().map(Digest);
-        let mut nodes: Nodes = list_proof_nodes(&self.indexes).into_iter().zip(proof).collect();
-        nodes.extend(self.indexes.iter().map(|index| FRAGMENT_COUNT as u16 + index).zip(leaves));
-        let mut node = u16::MAX;
-        while let Some((&right, hash)) = nodes.range(2..node).next_back() {
-            node = right - 1;
-            nodes.insert(right / 2, hash_children(&nodes[&node], hash));
-        }
+        let proof = list_proof_nodes(&self.indexes).into_iter().zip(proof).collect();
+        let leaves = self.indexes.iter().map(|index| FRAGMENT_COUNT as u16 + index).zip(leaves);
+        let nodes = compute_ancestors(leaves.collect(), proof);
         let fragments =
             self.indexes.iter().copied().zip(fragments.chunks(length).map(<[u8]>::to_vec));
         Some(VerifiedFragments { fragments: fragments.collect(), nodes, stripe_length })
@@ -192,7 +214,7 @@ impl FragmentSet {
 impl VerifiedFragments {
     /// Returns the fragment root.
     pub fn get_root(&self) -> Digest {
-        self.nodes[&1]
+        self.nodes[0].1
     }
 
     /// Returns the length of the result of [`Self::decode_stripe`].
@@ -207,9 +229,11 @@ impl VerifiedFragments {
 
     /// Adds `other`, which must be of the same stripe.
     pub fn merge(&mut self, mut other: Self) {
-        assert_eq!(self.nodes[&1], other.nodes[&1], "the fragment roots differ");
+        assert_eq!(self.get_root(), other.get_root(), "the fragment roots differ");
         self.fragments.append(&mut other.fragments);
         self.nodes.append(&mut other.nodes);
+        self.nodes.sort_by_key(|it| it.0);
+        self.nodes.dedup_by_key(|it| it.0);
     }
 
     /// Returns the fragments whose index satisfies `is_selected`.
@@ -217,7 +241,10 @@ impl VerifiedFragments {
         let indexes: Vec<_> = self.iter_indexes().filter(|index| is_selected(*index)).collect();
         let mut bytes = Vec::new();
         indexes.iter().for_each(|index| bytes.extend_from_slice(&self.fragments[index]));
-        list_proof_nodes(&indexes).iter().for_each(|node| bytes.extend(self.nodes[node].0));
+        for node in list_proof_nodes(&indexes) {
+            let index = self.nodes.binary_search_by_key(&node, |it| it.0);
+            bytes.extend(self.nodes[index.expect("it is a child of an ancestor")].1.0);
+        }
         FragmentSet { indexes, bytes }
     }
 

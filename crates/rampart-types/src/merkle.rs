@@ -44,6 +44,13 @@ pub fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Digest(tlog_tiles::node_hash(Hash(left.0), Hash(right.0)).0)
 }
 
+/// Returns [`hash_children`] of each pair, and hashes several at once.
+pub(crate) fn hash_pairs(pairs: impl Iterator<Item = [Digest; 2]>) -> Vec<Digest> {
+    let bytes: Vec<_> = pairs.map(|[left, right]| [left.0, right.0]).collect();
+    let messages: Vec<_> = bytes.iter().map(|pair| pair.as_flattened()).collect();
+    Digest::compute_sha256_each(NODE_PREFIX, &messages)
+}
+
 /// The roots of a tree's maximal perfect subtrees, which suffice to append leaves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct MerkleFrontier {
@@ -115,9 +122,7 @@ impl MerkleFrontier {
             parents.extend(left_sibling.map(|left| hash_children(&left, &children[0])));
             let (pairs, remainder) = children[parents.len()..].as_chunks::<2>();
             for chunk in pairs.chunks(PAIRS_PER_CHUNK) {
-                let bytes: Vec<_> = chunk.iter().map(|[left, right]| [left.0, right.0]).collect();
-                let messages: Vec<_> = bytes.iter().map(|pair| pair.as_flattened()).collect();
-                parents.extend(Digest::compute_sha256_each(NODE_PREFIX, &messages));
+                parents.extend(hash_pairs(chunk.iter().copied()));
             }
             new_roots.extend(remainder);
             levels.push(parents);

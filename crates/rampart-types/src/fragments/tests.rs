@@ -83,3 +83,20 @@ fn a_shard_of_400_members_is_below_1_5_percent_of_its_stripe() {
         assert!(set.as_bytes().len() * 1000 < stripe.len() * 13);
     }
 }
+
+/// Stored shards have their proofs in this order.
+#[test]
+fn a_proof_has_the_missing_siblings_of_all_ancestors_in_ascending_order() {
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    for count in [0, 1, 2, 3, 16, 128, 700, FRAGMENT_COUNT - 1, FRAGMENT_COUNT] {
+        let mut indexes = (0..FRAGMENT_COUNT as u16).sample(&mut random, count);
+        indexes.sort();
+        let is_ancestor = |node: u16| {
+            let shift = FRAGMENT_COUNT.ilog2() - node.ilog2();
+            indexes.iter().any(|index| (FRAGMENT_COUNT as u16 + index) >> shift == node)
+        };
+        let nodes = 2..2 * FRAGMENT_COUNT as u16;
+        let expected = Vec::from_iter(nodes.filter(|it| is_ancestor(it ^ 1) && !is_ancestor(*it)));
+        assert_eq!(list_proof_nodes(&indexes), expected, "{count} fragments");
+    }
+}
