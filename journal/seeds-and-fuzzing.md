@@ -26,7 +26,7 @@ All used `simulate --seeds RANGE` without other options. A run ended when the ne
 | `ccd2ff66`, before its last rebase | 4000400000 | 34,684 | 16 |
 | `40ecc347` | 4001000000 | 29,092 | 8 |
 
-A further 2,900 seeds of that range passed, and five stalled: 1028935, 1030437, 1030822 and 1032916 at a seal, and 1030625 at the removal of an erased body. They are not traced.
+A further 2,900 seeds of that range passed, and five stalled: 1028935, 1030437, 1030822 and 1032916 at a seal, and 1030625 at the removal of an erased body. [Their causes](simulator-throughput.md#the-old-stalls) were traced later.
 
 Of the last row's runs, 3,097 had switches, 3,043 control events, 1,713 orders, 1,536 version proposals, 1,138 small segments, 638 pruning, 583 member changes, 498 resumes and 478 followers.
 
@@ -81,4 +81,4 @@ X3, X4 and X10 fail for few seeds, so any change of the message order can make t
 ## A day that starts in a resume
 
 Seed 7100100 failed with "day 5 lasted 1.31 s" at `9f0bec34`. The resume's replay held that day's start, and the server signed 3.2 s after it had started with that log.
-The checker notes a day only at the next executed commit, so this is an error of the checker. It is not fixed.
+The checker notes a day only at the next executed commit, so this was an error of the checker. It now also notes the day of the log with which a server starts: [seed-13](bugs/seed-13-checker-misses-a-day-in-a-resume.md).

@@ -54,8 +54,9 @@ impl Simulation {
             Ok(process) => process,
             Err(error) => return self.handle_storage_error(server, error),
         };
-        tracing::debug!(time = ?self.get_time(), %server, served = ?process.view.served, "start");
-        self.checker.observe_start(server, process.view.served, &process.log_reader)?;
+        let now = self.get_time();
+        tracing::debug!(time = ?now, %server, served = ?process.view.served, "start");
+        self.checker.observe_start(now, server, process.view.served, &process.log_reader)?;
         let state = &mut self.servers[server.as_usize()];
         state.incarnation += 1;
         state.process = Some(process);

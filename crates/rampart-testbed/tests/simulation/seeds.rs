@@ -291,3 +291,10 @@ fn a_failed_write_of_a_job_on_a_full_disk_explains_a_later_halt() -> TestResult 
     run_scenario(Scenario::draw(5_000_002_037, None).with_drawn_features())?;
     Ok(())
 }
+
+/// The replay of a resume ends day 4, and the next commit follows seconds after the servers' start.
+#[test]
+fn a_day_that_starts_in_a_resume_counts_from_the_first_start_with_that_log() -> TestResult {
+    run_scenario(Scenario::draw(7_100_100, None).with_drawn_features())?;
+    Ok(())
+}

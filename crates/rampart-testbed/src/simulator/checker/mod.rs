@@ -179,6 +179,7 @@ impl Checker {
     /// Checks that a restarted server still has everything that it served.
     pub(super) fn observe_start(
         &mut self,
+        now: Duration,
         server: ServerIndex,
         head: Option<Checkpoint>,
         reader: &LogReader,
@@ -193,7 +194,11 @@ impl Checker {
         if stored < served {
             return Err(Violation::LostCommit { server, served, stored });
         }
-        head.map_or(Ok(()), |head| self.agreement.observe_served(server, head, None))?;
+        if let Some(head) = head {
+            self.agreement.observe_served(server, head, None)?;
+            // The replay of a resume can end a day that no running server has ended.
+            self.days.observe_day(now, server, head.day)?;
+        }
         // A crash may have come between storing a block and reporting it.
         self.check_stored_log(server, reader).map(|_| ())
     }
