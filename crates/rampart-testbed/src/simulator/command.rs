@@ -90,7 +90,11 @@ impl SimulateArguments {
             (self.latest_version, Scenario::with_latest_version),
         ];
         let draw = if self.sustained { Scenario::draw_sustained } else { Scenario::draw };
-        let scenario = Scenario { planted_bug: self.planted_bug, ..draw(seed, self.servers) };
+        let scenario = Scenario {
+            planted_bug: self.planted_bug,
+            allows_seal_backlog: true,
+            ..draw(seed, self.servers)
+        };
         let selected = modifiers.into_iter().filter(|(is_selected, _)| *is_selected);
         selected.fold(scenario, |scenario, (_, modify)| modify(scenario))
     }
@@ -150,6 +154,7 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         progress.inc(1);
         let summary = result.ok()?;
         features.extend((summary.follower_entry_count > 0).then_some("followers"));
+        features.extend(summary.has_awaited_seal_backlog.then_some("seal backlog"));
         features
             .extend((summary.checkpoint.commit_index.get_epoch().0 > 0).then_some("later epoch"));
         Some(PassedRun { seed, server_count, features, elapsed: run_started_at.elapsed(), summary })

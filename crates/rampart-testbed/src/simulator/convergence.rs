@@ -25,6 +25,8 @@ pub struct RunSummary {
     pub action_count: u64,
     /// The times that the honest processes which still run have become followers.
     pub follower_entry_count: u64,
+    /// Whether the timeout was repeated; see [`Scenario::allows_seal_backlog`].
+    pub has_awaited_seal_backlog: bool,
     pub round: Round,
     pub configuration_number: rampart_types::ConfigurationNumber,
     /// The newest checkpoint that an honest server has served.
@@ -104,6 +106,7 @@ impl Simulation {
         let step = self.scenario.consensus_config.round_interval;
         let deadline = healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT;
         let (mut first_scan_at, mut next_scan_at) = (None, healed_at);
+        let (mut scan_deadline, mut seal_progress) = (deadline, self.get_seal_progress());
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
@@ -124,11 +127,15 @@ impl Simulation {
                 }
                 let Some(unmet_goal) = unmet_goal else { break servers };
                 tracing::debug!(time = ?now, unmet_goal, "scan disks");
-                if now > deadline {
-                    return Err(self.build_stall(unmet_goal));
+                if now > scan_deadline {
+                    if !self.is_draining_seal_backlog(seal_progress, segment_count) {
+                        return Err(self.build_stall(unmet_goal));
+                    }
+                    seal_progress = self.get_seal_progress();
+                    scan_deadline += deadline - healed_at;
                 }
                 let backoff = (now - *first_scan_at.get_or_insert(now)) / SCAN_BACKOFF_DIVISOR;
-                next_scan_at = deadline.min(now + backoff);
+                next_scan_at = scan_deadline.min(now + backoff);
             }
             let unprobed = unprobed_servers.iter();
             unprobed_servers =
@@ -143,6 +150,7 @@ impl Simulation {
             action_count: self.action_count,
             configuration_number: self.checker.get_control_state().get_configuration().number,
             follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
+            has_awaited_seal_backlog: scan_deadline > deadline,
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),
             checkpoint: self.checker.get_latest_checkpoint().expect("a commit is served"),
         })

@@ -7,11 +7,21 @@ use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::{control::RecordSubmitter, sealing::ShardStore};
 use rampart_storage::{DirectoryStore, LogReader};
 use rampart_types::fragments::VerifiedFragments;
-use rampart_types::{Entry, Seal, ServerIndex, ServerSet};
+use rampart_types::{Entry, GENESIS_PROTOCOL_VERSION, Round, Seal, ServerIndex, ServerSet};
 use std::{ops::Range, sync::Arc};
 
 /// The largest segments that the simulated storage does not scale down.
 const MAX_SMALL_SEGMENT_BYTES: u64 = 32 << 10;
+
+/// The rounds beyond `wave_length` in which a record is proposed, acknowledged, certified and seen.
+const SEAL_OVERHEAD_ROUND_COUNT: u64 = 4;
+
+/// The progress of sealing at one time.
+#[derive(Clone, Copy)]
+pub(super) struct SealProgress {
+    sealed_count: u64,
+    round: Round,
+}
 
 impl Scenario {
     /// Draws segments of a few dozen entries, which the members seal.
@@ -71,6 +81,28 @@ impl Simulation {
     /// Returns the number of segments that the longest served log has sealed.
     pub fn get_sealed_count(&self) -> u64 {
         self.checker.get_control_state().get_seals().get_sealed_segment_count()
+    }
+
+    pub(super) fn get_seal_progress(&self) -> SealProgress {
+        let views = self.scenario.get_honest_set().iter().filter_map(|it| self.get_view(it));
+        let round = views.map(|view| view.consensus.round).max().unwrap_or_default();
+        SealProgress { sealed_count: self.get_sealed_count(), round }
+    }
+
+    /// Returns whether some of `segment_count` segments were unsealed at `start`, and protocol version 8
+    /// has sealed at least half as fast as it can since then: one segment for each commit of a record.
+    pub(super) fn is_draining_seal_backlog(&self, start: SealProgress, segment_count: u64) -> bool {
+        let state = self.checker.get_control_state();
+        let end = self.get_seal_progress();
+        let (seal_count, round_count) =
+            (end.sealed_count.saturating_sub(start.sealed_count), (end.round - start.round.0).0);
+        let max_round_count =
+            2 * (state.build_parameters().wave_length + SEAL_OVERHEAD_ROUND_COUNT);
+        self.scenario.allows_seal_backlog
+            && !self.scenario.activates_latest_version
+            && state.get_configuration().protocol_version == GENESIS_PROTOCOL_VERSION
+            && start.sealed_count < segment_count
+            && (1..=seal_count * max_round_count).contains(&round_count)
     }
 
     /// Returns the entry indexes of each complete segment of the longest served log.

@@ -3,7 +3,9 @@
 use crate::support::*;
 use rampart_core::ledger::snapshot::SnapshotStore;
 use rampart_storage::Disk;
-use rampart_testbed::simulator::{CrashKind, Scenario, Simulation, Violation, run_scenario};
+use rampart_testbed::simulator::{
+    CrashKind, RunSummary, Scenario, Simulation, Violation, run_scenario,
+};
 use rampart_types::{Committee, GENESIS_PROTOCOL_VERSION, Position, ServerIndex};
 use rayon::prelude::*;
 
@@ -228,4 +230,32 @@ fn seeds_with_votes_on_several_segments_keep_every_promise() {
             panic!("seed {seed}: {violation}");
         }
     });
+}
+
+/// Converges under protocol version 8 with a backlog of 30 seals, and a timeout of 4 s.
+fn converge_with_backlog(
+    allows_seal_backlog: bool,
+    refuses_shards: bool,
+) -> TestResult<RunSummary> {
+    let mut scenario = Scenario { allows_seal_backlog, ..create_sealing_scenario(4) };
+    scenario.consensus_config.round_interval = std::time::Duration::from_millis(1);
+    (scenario.parameters.day_min_duration_ms, scenario.load.events_per_second) = (1000, 600.0);
+    let mut simulation = Simulation::new(scenario)?;
+    wait_for_seals(&mut simulation, 1)?;
+    while simulation.list_segments().len() as u64 <= simulation.get_sealed_count() + 30 {
+        run_rounds(&mut simulation, 2)?;
+    }
+    for server in [2, 3].map(ServerIndex).into_iter().filter(|_| refuses_shards) {
+        simulation.get_disk(server).refuse_new_files(Some("shard-"));
+    }
+    Ok(simulation.converge()?)
+}
+
+#[test]
+fn the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains() {
+    assert!(converge_with_backlog(true, false).unwrap().has_awaited_seal_backlog);
+    for (allows_seal_backlog, refuses_shards) in [(false, false), (true, true)] {
+        let failure = converge_with_backlog(allows_seal_backlog, refuses_shards).unwrap_err();
+        assert!(format!("{failure:?}").contains("is sealed"), "{failure:?}");
+    }
 }

@@ -1,0 +1,39 @@
+# Seeds run three times as fast, and a backlog of seals is no stall
+
+A model made all runs and readings below, on a machine with a load average of 60 to 120.
+
+## Speed
+
+**Problem.** A release needs 20,000 new seeds, and one took 13.7 s: 76 hours of one core. 13 of 20 seeds had all features.
+
+| Share of the samples | Before | After |
+|---|---|---|
+| Lists of a fragment set's proof nodes, which used a `BTreeSet` | 10% | 0.9% |
+| Its Merkle nodes, which used a `BTreeMap` and one hash at a time, without the leaves' hashes | 17% | 9% |
+| Listings of the simulated disk, which copied every name before the filter | 5% | 2% |
+
+The simulator's stripes are tiny, but each still has 2,048 fragments, so the tree costs as much as that of a real stripe. A bitmap now gives the proof nodes, and each level is hashed in one call. Servers use the same code.
+
+The seeds 9300000000 to 9300000019 took 273 s before and 95 s after, with the same 2,698,844 actions. The second build also had thin LTO and `target-cpu=native`, which the first lacked. By the table, the code accounts for about 1.3 of that factor of 2.9; the parts were not timed alone.
+The rest of the profile is flat, and a third of it is the hashing and coding of stripes. A model of the erasure code would remove that, but the seeds would no longer test the real one.
+
+## The old stalls
+
+| Seed | Result | Cause |
+|---|---|---|
+| 4001028935, 4001030822, 4001030625; 2071 with `--member-changes --small-segments` | Pass | Not traced: later fixes have changed their runs |
+| 4000426230 | 224 of 256 segments sealed | Exactly one seal in 8 rounds, which is one commit of a record. It has no liar, and 53 segments were sealed when the faults ended |
+| 4001032916 | 426 of 485 | One seal in about 7 rounds |
+| 4001030437 | 48 of 444 | One seal in about 6 rounds. Its twin limit is 0, so each round needs votes and takes 17 intervals ([seed-01](bugs/seed-01-late-server-without-twin-limits.md)) |
+
+All three run protocol version 8, whose execution counts a record only for the first unsealed segment ([seed-08](bugs/seed-08-one-seal-for-each-commit.md)). The simulator's segments are 65,000 times smaller than real ones, but its timeout is not longer.
+
+| Option | Why not |
+|---|---|
+| Repeat the records of later segments in every round under version 8 | At best 1.5 seals a round, which 4001030437 would still miss. It adds traffic for a load that no real federation has |
+| Draw small segments only with version 9 | Every upgraded federation seals under version 8 first |
+| A timeout for each seal | It was tried and removed, because it accepts any slow rate |
+| Chosen: `simulate` repeats the timeout while version 8 seals at least once in `2 * (wave_length + 4)` rounds | |
+
+That requires half of the rate that version 8 allows. It covers only the checks on the disks, and only a backlog that existed when the faults ended. The summary counts such runs, and the tests in CI keep the fixed timeout.
+`the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains` checks that a backlog which stops still fails.
