@@ -293,6 +293,9 @@ fn up_fails_while_another_cluster_answers_on_its_ports() {
 #[test]
 fn up_and_down_refuse_invalid_arguments() {
     let workspace = Workspace::new();
+    // Like other clusters, these reservations leave no 2,048 consecutive ports for 1,024 servers.
+    let reserve_block = |port| std::net::UdpSocket::bind(("127.0.0.1", port));
+    let _reservations = Vec::from_iter((22_016..32_768).step_by(2016).map(reserve_block));
     let cases = [
         ("up", 1, "--servers is required"),
         ("up --servers 0", 2, "--servers"),

@@ -72,16 +72,6 @@ impl FederationSpec {
         day_duration: Duration,
     ) -> Result<Self> {
         validate_server_count(server_count)?;
-        let last_port = usize::from(base_port) + 2 * server_count - 1;
-        ensure!(
-            base_port > 0 && last_port <= usize::from(u16::MAX),
-            "{server_count} servers need ports {base_port} to {last_port}; expected 1 to 65535"
-        );
-        let format_address = |offset| format!("127.0.0.1:{}", usize::from(base_port) + offset);
-        let addresses = (0..server_count).map(|index| ServerAddresses {
-            peer: format_address(2 * index),
-            api: format_address(2 * index + 1),
-        });
         let core_count = std::thread::available_parallelism()?.get();
         let cores_per_server = core_count as f64 / server_count as f64;
         let chain_share = (CHAIN_CPU_SHARE * cores_per_server).min(MAX_CHAIN_DAY_SHARE);
@@ -90,7 +80,8 @@ impl FederationSpec {
             day_iterations: calibrate_day_iterations(day_duration.mul_f64(chain_share)),
             ..Parameters::default()
         };
-        let mut spec = Self { addresses: addresses.collect(), parameters, ..Self::default() };
+        let mut spec = Self { parameters, ..Self::default() };
+        spec.set_loopback_addresses(server_count, base_port)?;
         spec.set_round_interval_ms(compute_round_interval_ms(server_count, core_count));
         spec.set_config("upload_bytes_per_second", LOOPBACK_UPLOAD_BYTES_PER_SECOND);
         spec.set_benchmark_quotas();
@@ -101,6 +92,22 @@ impl FederationSpec {
             spec.set_config("verification_load_percent", percent.max(1));
         }
         Ok(spec)
+    }
+
+    /// Gives the servers the ports from `base_port` on, as in [`Self::for_loopback`].
+    pub fn set_loopback_addresses(&mut self, server_count: usize, base_port: u16) -> Result<()> {
+        let last_port = usize::from(base_port) + 2 * server_count - 1;
+        ensure!(
+            base_port > 0 && last_port <= usize::from(u16::MAX),
+            "{server_count} servers need ports {base_port} to {last_port}; expected 1 to 65535"
+        );
+        let format_address = |offset| format!("127.0.0.1:{}", usize::from(base_port) + offset);
+        let addresses = (0..server_count).map(|index| ServerAddresses {
+            peer: format_address(2 * index),
+            api: format_address(2 * index + 1),
+        });
+        self.addresses = addresses.collect();
+        Ok(())
     }
 
     /// Sets `key` in every `config.toml`.

@@ -285,18 +285,10 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     let Some(server_count) = arguments.server_count.map(|count| count as usize) else {
         bail!("--servers is required: {} holds no cluster", arguments.directory.display());
     };
-    let (base_port, ports) = match arguments.base_port {
-        Some(base_port) => (base_port, None),
-        None => find_free_ports(2 * server_count).map(|ports| (ports.base_port, Some(ports)))?,
-    };
     let day_duration_ms = arguments.day_duration_ms.unwrap_or(DEFAULT_DAY_DURATION_MS);
     let day_duration = Duration::from_millis(day_duration_ms);
+    let base_port = arguments.base_port.unwrap_or(1);
     let mut spec = FederationSpec::for_loopback(server_count, base_port, day_duration)?;
-    // Checked before the directory records them, so that a retry can name other ports.
-    for address in spec.addresses.iter().flat_map(|addresses| [&addresses.peer, &addresses.api]) {
-        probe_port(address.parse()?)
-            .with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;
-    }
     spec.test_account_count = arguments.account_count.unwrap_or(0);
 
     let (tuning, parameters) = (&arguments.tuning, &mut spec.parameters);
@@ -316,6 +308,17 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
         spec.set_config("upload_bytes_per_second", rate);
     }
     spec.config_overrides.extend(config_overrides);
+    // The search comes last, so that busy ports hide no error that other ports would not remove.
+    let ports = arguments.base_port.is_none().then(|| find_free_ports(2 * server_count));
+    let ports = ports.transpose()?;
+    if let Some(ports) = &ports {
+        spec.set_loopback_addresses(server_count, ports.base_port)?;
+    }
+    // Checked before the directory records them, so that a retry can name other ports.
+    for address in spec.addresses.iter().flat_map(|addresses| [&addresses.peer, &addresses.api]) {
+        probe_port(address.parse()?)
+            .with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;
+    }
     Ok((create_federation(&arguments.directory, &spec)?, ports))
 }
 
