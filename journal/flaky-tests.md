@@ -21,7 +21,8 @@ had a load average of 40 to 300 from other work.
 | `commits_a_wiped_server_and_a_mirror` | 1 of 2 | It asked a restarted server that did not listen yet | It waits until that server is `current` |
 | `members_report_a_missing_vote` | 1 of 2 | The membership summary is sampled, and was older than the cause | It waits for a summary with a reason |
 | `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | None yet |
-| `a_receipt_beyond_a_rolled_back_log` | Twice at a load average of 250 | It waits for 12 rounds, and proposals pause `gc_depth` rounds after the last certificate | None yet |
+| `a_receipt_beyond_a_rolled_back_log` | Twice at a load average of 250 | It waits for 12 rounds, and proposals pause `gc_depth` rounds after the last certificate | It waits for those rounds or for the pause, whichever comes first, and now also for the cause after the restart. It passes with a delay of 8 s before that restart |
+| `up_and_down_refuse_invalid_arguments` | Always, beside six reserved blocks of ports | `cluster up --servers 1024` searched for 2,048 consecutive ports before it checked the memory, and other tests' clusters left none | The command searches last. The test reserves such blocks itself |
 | `follower.toml` | 1 of 11, with seed 951709714, while the machine was a third slower than usual | Not traced. No event was saved in 90 s once the quorum needed the limited server. That server was stopped for 6 to 20 s at a time, also before it became a follower, so the limiter's debt is the suspect | [A bound on that debt](bugs/journal-10-cpu-limit-stops-for-seconds.md) |
 | `clients_that_stall` | 3 of 3 | A read with a timeout returns `EINTR` after a stop | `read_to_end`, which retries |
 | Tests that pause servers | Found by reading | `SIGSTOP` stops a process only when one chosen thread is scheduled, and the others vote until then | The sender waits with `waitid` |

@@ -76,6 +76,12 @@ fn a_receipt_of_the_lost_branch_halts_a_forked_federation_and_no_other_file_does
 fn a_receipt_beyond_a_rolled_back_log_stops_all_commits_until_a_resume() {
     let mut cluster = TestCluster::start(4, 1);
     cluster.save_vote(0);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let fetch_gc_round = |cluster: &TestCluster, index| {
+        let client = ServerClient::new(&cluster.get_url(index)).unwrap();
+        runtime.block_on(client.get_checkpoint()).unwrap().body.checkpoint.gc_round.0
+    };
+    wait_until("the GC round rises", || (0..4).all(|index| fetch_gc_round(&cluster, index) > 0));
     cluster.back_up_data(&ALL_SERVERS);
     // The empty commits after the rollback must not reach the receipt's index.
     let receipt = (0..40).map(|_| cluster.save_vote(0)).collect::<Vec<_>>().pop().unwrap();
@@ -85,10 +91,13 @@ fn a_receipt_beyond_a_rolled_back_log_stops_all_commits_until_a_resume() {
     (0..4).for_each(|index| cluster.kill(index));
     (1..4).for_each(|index| cluster.restart(index));
     cluster.wait_for_equal_heads(1..4);
+    (1..4).for_each(|index| cluster.wait_for_cause(index, "unreached_certificate"));
     let status = cluster.fetch_status(1);
-    wait_until("rounds pass", || {
-        cluster.fetch_status(1)["round"].as_u64() > status["round"].as_u64().map(|it| it + 12)
-    });
+    // Proposals pause `gc_depth` rounds after the round of the last certificate.
+    let pause_round =
+        fetch_gc_round(&cluster, 1) + 2 * cluster.federation.get_parameters().gc_depth;
+    let awaited_round = pause_round.min(status["round"].as_u64().unwrap() + 13);
+    wait_until("rounds pass", || cluster.fetch_status(1)["round"].as_u64() >= Some(awaited_round));
     assert_eq!(cluster.fetch_status(1)["commit_index"], status["commit_index"]);
     cluster.restart(0);
     assert_eq!(cluster.resume_after_refusal()["entry"]["position"], 2);
