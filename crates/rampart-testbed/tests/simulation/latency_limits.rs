@@ -68,6 +68,8 @@ struct PooledReport {
     max_refused_percent: f64,
     mean_p99: Duration,
     max_p99: Duration,
+    first_refused_percent: f64,
+    first_p99: Duration,
 }
 
 impl PooledReport {
@@ -83,6 +85,8 @@ impl PooledReport {
             reports.iter().map(|it| to_percent(it.refused_count, it.admitted_count as u64));
         Self {
             refused_percent: to_percent(refused_count, admitted_count),
+            first_refused_percent: percents.clone().next().unwrap(),
+            first_p99: reports[0].quantiles[1],
             max_refused_percent: percents.fold(0.0, f64::max),
             max_p99: reports.iter().map(|it| it.quantiles[1]).max().unwrap(),
             mean_p99: reports.iter().map(|it| it.quantiles[1]).sum::<Duration>()
@@ -90,7 +94,7 @@ impl PooledReport {
         }
     }
 
-    /// Asserts `bounds` for the pool and `seed_bounds` for each seed, and then a mean p99 under 5 s.
+    /// Asserts `bounds` for the pool and for seed 0, `seed_bounds` for each seed, and then a mean p99 under 5 s.
     fn assert_known_latency(
         &self,
         issue_id: &str,
@@ -98,7 +102,8 @@ impl PooledReport {
         seed_bounds: RegressionBounds,
     ) {
         assert!(
-            self.refused_percent <= bounds.refused_percent as f64
+            self.refused_percent.max(self.first_refused_percent) <= bounds.refused_percent as f64
+                && self.first_p99.as_secs() < bounds.p99_seconds
                 && self.max_refused_percent <= seed_bounds.refused_percent as f64
                 && self.max_p99.as_secs() < seed_bounds.p99_seconds,
             "regression of {issue_id}: {self:?}"
@@ -197,7 +202,7 @@ fn commits_take_under_5_seconds_while_liars_flood_beside_a_very_slow_server() {
     PooledReport::run_seeds(&format!("{arguments} {issue}")).assert_known_latency(
         "K24",
         RegressionBounds::new(9, 10),
-        RegressionBounds::new(12, 28),
+        RegressionBounds::new(12, 20),
     );
 }
 
@@ -228,7 +233,7 @@ fn commits_take_under_5_seconds_with_wide_vertices_that_acknowledge_nothing() {
     let arguments = format!("{PEAK_ARGUMENTS} --machine-packet-rate 1400");
     assert_latency(&format!("{arguments} --crashed-percent 33"), 0);
     PooledReport::run_seeds(&format!("{arguments} --behaviour wide-vertices,no-acks,drop-retries"))
-        .assert_known_latency("K25", RegressionBounds::new(8, 32), RegressionBounds::new(10, 55));
+        .assert_known_latency("K25", RegressionBounds::new(8, 25), RegressionBounds::new(8, 40));
 }
 
 #[test]

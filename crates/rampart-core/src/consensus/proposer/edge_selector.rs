@@ -144,6 +144,7 @@ impl EdgeSelector {
     /// are so many that the `expected` ones cannot replace them. An edge from over `f` servers to a slow
     /// author's vertex causes that, if the author is avoided just afterwards. Beside twins or many wide
     /// vertices the result is `false`, because the wait then lets proofs and announcements arrive.
+    /// It is also `false` while rounds are slow anyway, in which an early proposal only adds to an overload.
     pub fn needs_held_parent(&self, view: &View, round: Round, expected: ServerSet) -> bool {
         let (eligible, committee) = (self.get_eligible(view, round), view.get_committee());
         let vertices = view.dag.get_referenced_round(round);
@@ -151,6 +152,7 @@ impl EdgeSelector {
         let costly: ServerSet = held.iter().filter(|it| is_costly(view, vertices, *it)).collect();
         let max_costly_count = committee.get_max_faulty().div_ceil(COSTLY_AUTHOR_DIVISOR);
         view.get_excluded().is_empty()
+            && view.timing.get_active_round_duration() <= view.timing.get_pacing_interval() * 5 / 4
             && costly.len() <= max_costly_count
             && eligible.len() + expected.len() < committee.get_quorum()
             && eligible.len() + (held - self.avoided - costly).len() >= committee.get_quorum()

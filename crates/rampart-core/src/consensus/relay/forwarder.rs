@@ -303,7 +303,7 @@ impl Forwarder {
         }
     }
 
-    /// Takes back the events whose relay is `avoided` or late. See [`Forward::is_late`] and [`find_settled_round`].
+    /// Takes back the events whose relay is late, or `avoided` before it has proposed them. See [`Forward::is_late`] and [`find_settled_round`].
     pub fn retry_late_forwards(
         &mut self,
         view: &View,
@@ -351,8 +351,10 @@ impl Forwarder {
                 }
                 _ => settled_round,
             };
-            // An avoided author's vertex may never enter the history, whoever acknowledges its batch.
+            // An excluded author's vertex may never enter the history, whoever acknowledges its batch.
+            // Other avoided relays are mostly slow, and a retry would repeat what they have proposed.
             avoided.contains(*relay)
+                && (forward.progress == Progress::Sent || view.get_excluded().contains(*relay))
                 || view.now >= self.timeouts_resume_at
                     && (forward.is_late(view, settled_round, stored_round)
                         || extra_rounds == 0
