@@ -20,8 +20,8 @@ Test: `waits_for_an_expected_vertex_only_if_it_can_replace_the_children_of_a_hel
 ## What failed
 
 The first version also applied beside excluded authors. On slow links beside `equivocate-in-turn`, 32 seeds of the model then refused 18 events instead of 12, and one test failed. Without that case they refuse 12 again.
-**Open:** under the attack of K25 it raises the refusals of 24 seeds from 28.0 to 30.6%. Switching it off beside over `f / 4` wide vertices, as the code does, barely changes that.
-Switching it off beside that many avoided authors passed a tighter bound for K25, but failed two tests of floods and one of K30.
+Under the attack of [K25](K25-wide-vertices-without-acknowledgements.md) it raised the refusals of 24 seeds from 28.0 to 30.6%, in the first 17 rounds, in which no vertex is wide yet and slow honest authors are avoided.
+Switching it off beside over `f / 4` avoided authors failed two tests of floods and one of K30. It now applies only while rounds take at most 1.25 intervals, as they did at 400 servers.
 
 The model did not show the wait. Slow servers with random delays of up to 900 ms stayed avoided, and those with 330 or 500 ms more in one second of five caused almost none.
 Counting edges as announcements would not help, because a third of the servers is no majority.
