@@ -8,6 +8,7 @@ mod chain_exchange;
 mod connector;
 mod counters;
 mod dial;
+mod dns_socket;
 mod event_loop;
 mod former_addresses;
 mod frame;

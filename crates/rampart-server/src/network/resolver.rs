@@ -2,13 +2,14 @@
 //!
 //! Lookups share only the parsed files, so a name that times out delays no other, and each sees the current files.
 
+use super::dns_socket::ConnectedSocketProvider;
 use crate::PeerAddress;
 use crate::pool::{Priority, WorkerPool};
 use hickory_resolver::config::{ResolveHosts, ResolverConfig, ResolverOpts};
-use hickory_resolver::net::{NetError, runtime::TokioRuntimeProvider};
+use hickory_resolver::net::NetError;
 use hickory_resolver::proto::op::Query;
 use hickory_resolver::proto::rr::{Name, RecordType};
-use hickory_resolver::{Hosts, TokioResolver, lookup::Lookup, system_conf::parse_resolv_conf};
+use hickory_resolver::{Hosts, lookup::Lookup, system_conf::parse_resolv_conf};
 use parking_lot::Mutex;
 use std::net::{IpAddr, SocketAddr};
 use std::{fs, io, sync::Arc, time::Duration};
@@ -107,9 +108,12 @@ async fn query_name_servers(
         let domain = config.domain().filter(|_| config.search().is_empty()).cloned();
         let config =
             ResolverConfig::from_parts(domain, config.search().into(), vec![server.clone()]);
-        let resolver = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default())
-            .with_options(options.clone())
-            .build()?;
+        let resolver = hickory_resolver::Resolver::builder_with_config(
+            config,
+            ConnectedSocketProvider::default(),
+        )
+        .with_options(options.clone())
+        .build()?;
         let ipv4_result = resolver.lookup(name.clone(), RecordType::A).await;
         match ipv4_result {
             Err(ipv4_error) if !ipv4_error.is_no_records_found() => error = ipv4_error,
@@ -253,9 +257,8 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue dns-02")]
     async fn a_name_server_with_a_closed_port_is_skipped_at_once() {
-        const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+        const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
         // A connected socket reserves its port, and the kernel refuses datagrams from other sources.
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let address = socket.local_addr().unwrap();
@@ -264,11 +267,9 @@ mod tests {
         closed_server.connections[0].port = address.port();
         let resolver =
             create_resolver(vec![closed_server, start_name_server("dead").await], QUERY_TIMEOUT);
-        let start_time = std::time::Instant::now();
-        resolve_host(&resolver, "server_1.example.org.").await.unwrap();
-        let duration = start_time.elapsed();
-        assert!(duration < 3 * QUERY_TIMEOUT, "the lookup took {duration:?}");
-        assert!(duration < QUERY_TIMEOUT, "known issue dns-02: the lookup took {duration:?}");
+        let lookup = resolve_host(&resolver, "server_1.example.org.");
+        let addresses = tokio::time::timeout(QUERY_TIMEOUT / 4, lookup).await.unwrap();
+        assert_eq!(addresses.as_deref(), Some("[127.0.0.3:7]"));
     }
 
     #[tokio::test]
