@@ -259,10 +259,9 @@ impl ServerHandle {
             control_state.or_else(|| self.find_restored_state(certificate.as_deref()));
         let staleness =
             own_vertex_created_at.max(confirmed_at).map(|time| read_clock().saturating_sub(time));
-        let peers = self.count_peers();
         let log_state = if self.get_halt_reason().is_some() {
             ServerState::Halted
-        } else if peers.connected_count < peers.required_count {
+        } else if !self.reaches_quorum() {
             ServerState::NoQuorum
         } else if staleness.is_some_and(|age| age <= self.0.config.get_freshness_bound())
             && !self.may_lack_batches(certificate.as_deref())
@@ -288,6 +287,16 @@ impl ServerHandle {
             staleness,
             control_state,
         }
+    }
+
+    /// A rotation replaces its member's links, which takes no member away from the quorum.
+    fn reaches_quorum(&self) -> bool {
+        let PeerCounts { connected_count, required_count, .. } = self.count_peers();
+        // The links are counted again, because one may have opened since the first count.
+        connected_count >= required_count
+            || self.0.peers.count_relinking_members(read_clock())
+                + self.count_peers().connected_count
+                >= required_count
     }
 
     /// Returns whether a commit after `certificate` can still order a batch that this server has

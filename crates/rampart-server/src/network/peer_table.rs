@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 
+/// The time in which a link that a rotation has closed is dialled and authenticated again.
+const RELINK_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The link to one peer, for display.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus {
@@ -52,6 +55,8 @@ struct PeerState {
     incarnations: parking_lot::Mutex<[u64; 2]>,
     /// Until when its report of a second process with this server's key counts.
     duplicate_report_deadline: parking_lot::Mutex<Timestamp>,
+    /// Until when it counts as reachable, after a rotation may have closed its link.
+    relink_deadline: parking_lot::Mutex<Timestamp>,
     /// Whether it is a member of the newest known configuration.
     is_member: AtomicBool,
     link_lost: Notify,
@@ -63,6 +68,8 @@ pub(crate) struct PeerTable {
     /// By peer index.
     peers: Vec<PeerState>,
     responsive_count: AtomicUsize,
+    /// Until when a rotation can close links. The two ends of a link retire a key at different times.
+    rotation_deadline: parking_lot::Mutex<Timestamp>,
 }
 
 impl PeerTable {
@@ -72,6 +79,7 @@ impl PeerTable {
             directory: watch::Sender::new(directory.clone()),
             peers,
             responsive_count: AtomicUsize::new(0),
+            rotation_deadline: Default::default(),
         };
         table.set_directory(directory);
         table
@@ -95,6 +103,12 @@ impl PeerTable {
         let responsive =
             members.iter().filter(|it| self.peers[it.as_usize()].is_responsive.load(Relaxed));
         self.responsive_count.store(responsive.count(), Relaxed);
+        let is_rotating = directory.get_entries().iter().any(|it| it.identity_keys.len() > 1);
+        let mut deadline = self.rotation_deadline.lock();
+        *deadline = match is_rotating {
+            true => Timestamp::MAX,
+            false => (*deadline).min(read_clock() + RELINK_TIMEOUT),
+        };
         self.directory.send_replace(directory);
     }
 
@@ -130,6 +144,14 @@ impl PeerTable {
     /// Returns the number of members whose links have recently delivered data.
     pub fn get_responsive_count(&self) -> usize {
         self.responsive_count.load(Relaxed)
+    }
+
+    /// Returns the number of members whose links a rotation has just closed, and that have no new one yet.
+    pub fn count_relinking_members(&self, now: Timestamp) -> usize {
+        let members = self.peers.iter().filter(|it| it.is_member.load(Relaxed));
+        members
+            .filter(|it| !it.is_responsive.load(Relaxed) && now < *it.relink_deadline.lock())
+            .count()
     }
 
     /// Returns whether an honest peer has recently linked to another process with this server's key.
@@ -208,6 +230,10 @@ impl PeerTable {
 
     pub(super) fn set_linked(&self, peer: ServerIndex, has_link: bool) {
         let state = &self.peers[peer.as_usize()];
+        let now = read_clock();
+        if !has_link && state.is_responsive.load(Relaxed) && now < *self.rotation_deadline.lock() {
+            *state.relink_deadline.lock() = now + RELINK_TIMEOUT;
+        }
         state.has_link.store(has_link, Relaxed);
         self.set_responsive(peer, has_link);
         self.set_mismatch(peer, None);
@@ -261,6 +287,23 @@ mod tests {
             peers.record_duplicate_report(ServerIndex(peer), Duration::from_secs(seconds));
             assert_eq!(peers.has_duplicate_process(), expected);
         }
+    }
+
+    #[test]
+    fn only_a_link_that_closes_during_a_rotation_counts_until_its_timeout() {
+        let (peers, start_time) = (create_table(4), read_clock());
+        (1..3).for_each(|index| peers.set_linked(ServerIndex(index), true));
+        peers.set_linked(ServerIndex(1), false);
+        let mut directory = PeerDirectory::clone(&peers.get_directory());
+        let mut entries = directory.get_entries().to_vec();
+        entries[0].identity_keys.push(IdentityKey([1; 32]));
+        directory.replace_peers(entries, 4);
+        peers.set_directory(directory.into());
+        (2..4).for_each(|index| peers.set_linked(ServerIndex(index), false));
+        assert_eq!(peers.count_relinking_members(start_time), 1);
+        assert_eq!(peers.count_relinking_members(read_clock() + RELINK_TIMEOUT), 0);
+        peers.set_linked(ServerIndex(2), true);
+        assert_eq!(peers.count_relinking_members(start_time), 0);
     }
 
     #[test]
