@@ -8,5 +8,8 @@
 - **Same kind:** accounts in a second table beside the first, or on a joined line, were ignored as other columns. A row whose other columns hold a key and a number is refused.
   That also refuses a table with a hash column and another numeric one, whose author must delete one of them.
 - **Rejected:** requiring the header's field count in every row. It refuses unambiguous typed tables, and still misreads `KEY,1,095` beside `KEY,730,founder`.
-- **Limit:** if every row is complete and the next column holds other numbers, `1,095` is read as two fields, as CSV defines. The printed range of ages is the remaining check.
+- **Second fix:** one row such as `KEY,730,12` had sufficed to read `KEY,1,095` as two fields, although it shows nothing about the ages from 1,000 on. Such a row now also needs an age of four digits without a comma elsewhere in the table, and no leading zero in its second field.
+  That refuses a correct table whose ages are all below 1,000, if a number of three digits follows an age below 37. Its author deletes that column or uses semicolons. Refusing every such row would also have refused most exports of a database.
+- **Limit:** a table that writes one age as `1730` and another as `1,200`, and omits the last field in exactly that row, is a correct CSV file of other data. The printed range of ages is the remaining check.
+- **Other files:** 299 generated variants of two tables, a receipt, a genesis file, a descriptor, a key and `config.toml` gave the expected result or an error with the cause.
 - **Test:** `ambiguous_and_invalid_tables_are_rejected_with_the_cause`. Of 60 generated variants of one table, 30 gave the same digest and 30 an error with the cause.

@@ -19,6 +19,10 @@ pub(super) struct ColumnAlignment {
     first_split_row: Option<(usize, String)>,
     /// Whether a row has an empty last field, or a number after its age that is no digit group.
     has_complete_row: bool,
+    /// Whether an age of four or more digits has no comma, so that the table's author writes none.
+    has_unseparated_age: bool,
+    /// Whether the second field of a split row starts with 0, as a digit group does and a number does not.
+    has_padded_group: bool,
 }
 
 impl ColumnAlignment {
@@ -40,8 +44,12 @@ impl ColumnAlignment {
         let is_next_numeric = layout.delimiter == b',' && is_number(&next);
         if is_next_numeric && parse_age(&format!("{age}'{next}")).is_ok() {
             let create_row = || (row_number, format!("{age},{next}"));
+            if next.starts_with('0') && !std::mem::replace(&mut self.has_padded_group, true) {
+                self.first_split_row = None;
+            }
             self.first_split_row.get_or_insert_with(create_row);
         } else {
+            self.has_unseparated_age |= parse_age(&age).is_ok_and(|age| age >= 1000);
             self.has_complete_row |= is_next_numeric || record[field_count - 1].is_empty();
         }
     }
@@ -54,10 +62,12 @@ impl ColumnAlignment {
         if let Some((row_number, field_count)) = first_row {
             bail!("row {row_number}: {}", layout.describe_field_count(*field_count));
         }
+        let has_two_fields =
+            self.has_complete_row && self.has_unseparated_age && !self.has_padded_group;
         match &self.first_split_row {
-            Some((number, text)) if !self.has_complete_row => bail!(
+            Some((number, text)) if !has_two_fields => bail!(
                 "row {number}: {text:?} can be one age or two fields; remove thousands separators, \
-                 or delete the column after the age"
+                 delete the column after the age, or separate the columns with semicolons"
             ),
             _ => Ok(()),
         }

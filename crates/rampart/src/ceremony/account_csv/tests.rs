@@ -74,6 +74,9 @@ fn ambiguous_and_invalid_tables_are_rejected_with_the_cause() {
         ("key,age,note\n$0,365\n$1,1,095", "row 3: the row has 3 fields"),
         ("key,age,note\n$0,365\n$1,2,5", "row 3: the row has 3 fields"),
         ("key,age,note\n$0,365,founder\n$1,1,200", "row 3: \"1,200\" can be one age"),
+        ("key,age,score\n$0,730,12\n$1,1,200", "row 3: \"1,200\" can be one age"),
+        ("key,age,note\n$0,730,\n$1,1,200", "row 3: \"1,200\" can be one age"),
+        ("key,age,score\n$0,1730,12\n$1,1,095", "row 3: \"1,095\" can be one age"),
         ("key,score,age,note\n$0,,365\n$1,1,200,30", "row 3: the row has 4 fields"),
         ("key,name,age,score\n$0,Jo,365,7\n$1,5,120", "row 3: the row has 3 fields"),
         ("key,age,note\n$0,1,\"open\nf$1,2,x", "row 2: a quoted field"),
@@ -101,7 +104,11 @@ fn concatenated_tables_with_different_age_columns_are_refused() {
 
 #[test]
 fn age_before_a_numeric_column_is_not_a_digit_group() {
-    for template in ["key,age,score\n$0,5,120\n$1,730,12", "key,age,score\n$0,5,120\n$1,730,"] {
+    for template in [
+        "key,age,score\n$0,5,120\n$1,1730,12",
+        "key,age,score\n$0,5,120\n$1,1730,",
+        "key;age;score\n$0;5;120\n$1;730;12",
+    ] {
         let table = read_accounts(expand_keys(template).as_bytes()).unwrap();
         assert!(table.accounts.contains(&(get_key(0), 5)), "{template}");
     }
