@@ -93,7 +93,10 @@ fn verify_certificate(
     chain.verify_certificate(&certificate).map_err(|error| {
         let hint = match chain.has_committee(&certificate.checkpoint.committee_digest) {
             true => "",
-            false => "; if it is this federation's, the log has lost a change of members or keys",
+            false => {
+                "; if it is this federation's, the log has lost a change of members or keys, \
+                      so also present a reply of /v1/configurations from before the loss"
+            }
         };
         build_request_error(format!(
             "the certificate is not valid in this federation: {error}{hint}"

@@ -1,11 +1,12 @@
 //! `rampart present`.
 
 use super::connection::retry_first_requests;
-use crate::{files::read_text, output::Output};
+use crate::files::read_text;
+use crate::output::{Output, print_diagnostic};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use rampart_client::{ServerClient, escape_text};
-use rampart_types::api::{EvidenceOutcome, extract_certificates};
+use rampart_client::{ClientError, ServerClient, escape_text};
+use rampart_types::api::{ErrorCode, EvidenceOutcome, extract_certificates};
 use rampart_types::{CommitCertificate, CommitIndex, Position, encode};
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -52,17 +53,29 @@ pub async fn run_present(arguments: PresentArguments, output: Output) -> Result<
     }
     // A server stores only the highest pending certificate, so the others need no write after it.
     certificates.sort_by_key(|(_, it)| std::cmp::Reverse(it.checkpoint.commit_index));
-    let mut results = Vec::new();
+    let (mut results, mut refusals) = (Vec::new(), Vec::new());
     for (path, certificate) in certificates {
         let (file, checkpoint) = (path.display().to_string(), certificate.checkpoint);
         let reply = retry_first_requests(async || {
             Ok(arguments.server.present_evidence(&certificate).await?)
         })
         .await;
-        let outcome = reply.with_context(|| format!("cannot present {file}"))?.body.outcome;
+        let outcome = match reply.with_context(|| format!("cannot present {file}")) {
+            Ok(reply) => reply.body.outcome,
+            // A log that has lost a change of keys can verify only the certificate of that change.
+            Err(error) if is_invalid_request(&error) => {
+                refusals.push(error);
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
         let (commit_index, log_size) = (checkpoint.commit_index, checkpoint.log_size);
         results.push(PresentedCertificate { file, commit_index, log_size, outcome });
     }
+    if !refusals.is_empty() && results.iter().all(|it| it.outcome == EvidenceOutcome::Consistent) {
+        return Err(refusals.remove(0));
+    }
+    refusals.iter().for_each(|error| print_diagnostic(format_args!("warning: {error:#}")));
     let lines: Vec<_> = results.iter().map(describe_result).collect();
     output.print_result(&serde_json::json!({ "certificates": results }), lines.join("\n"))?;
     let has_outcome = |outcome| results.iter().any(|result| result.outcome == outcome);
@@ -73,6 +86,10 @@ pub async fn run_present(arguments: PresentArguments, output: Output) -> Result<
     } else {
         ExitCode::SUCCESS
     })
+}
+
+fn is_invalid_request(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(ClientError::get_code) == Some(ErrorCode::InvalidRequest)
 }
 
 fn describe_result(result: &PresentedCertificate) -> String {

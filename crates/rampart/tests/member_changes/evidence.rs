@@ -57,3 +57,34 @@ fn an_idle_mirror_has_reached_the_certificate_of_an_empty_commit() {
     let reply = runtime.block_on(server.present_evidence(&certificate)).unwrap();
     assert_eq!(reply.body.outcome, EvidenceOutcome::Consistent);
 }
+
+#[test]
+fn a_receipt_with_its_chain_proves_a_rollback_to_before_a_rotation() {
+    let mut federation = TestFederation::start_with_day_duration(1, 1, 600_000);
+    let directory = federation.cluster.get_directory().to_owned();
+    save_event(&federation.cluster, &federation.urls[0]);
+    federation.kill(0);
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.args(["-a", "server-0", "backup"]).current_dir(&directory).status().unwrap().success()
+    );
+    federation.start_server(0);
+    federation.cluster.wait_until_current(&[0]);
+    federation.rotate_keys(&[0]);
+    let receipt = save_event(&federation.cluster, &federation.urls[0]);
+    fs::write(directory.join("receipt.json"), receipt.to_string()).unwrap();
+    let chain_path = federation.get_home(0).get_chain_path();
+    wait_until("the home has the chain", || chain_path.exists());
+    fs::copy(chain_path, directory.join("chain.json")).unwrap();
+    federation.kill(0);
+    fs::remove_dir_all(directory.join("server-0")).unwrap();
+    fs::rename(directory.join("backup"), directory.join("server-0")).unwrap();
+    federation.run_as(0, "confirm-intact").expect_success();
+    federation.start_server(0);
+    federation.cluster.wait_until_current(&[0]);
+    let url = &federation.urls[0];
+    let result = federation.run(&format!("present --server {url} receipt.json chain.json"));
+    // The outcome depends on whether the empty commits since the rollback have passed the rotation's.
+    assert!(matches!(result.exit_code, Some(3 | 4)), "{}", result.stderr);
+    assert!(result.stdout.contains("chain.json, entries up to position"), "{}", result.stdout);
+}
