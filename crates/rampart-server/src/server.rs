@@ -44,6 +44,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A storage error after the start does not end the call: the API goes on serving as `halted`,
 /// and the liveness check fails.
 pub fn run_server(home: &Home, extensions: Extensions) -> Result<()> {
+    // A core dump would contain the secret keys and erased bodies.
+    setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })
+        .context("cannot disable core dumps")?;
     let mut config = home.read_config()?;
     if let Some(adjust_config) = extensions.adjust_config {
         adjust_config(&mut config);

@@ -204,6 +204,21 @@ fn a_snapshot_of_data_from_before_a_stop_is_detected() {
     assert_eq!(RollbackDetector::read(&home).get_doubt(), Some(Doubt::RolledBack));
 }
 
+#[test]
+fn a_server_writes_no_core_dump_and_has_a_latency_bucket_at_5_seconds() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Core);
+    setrlimit(Resource::Core, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut cluster = TestCluster::start(1, 0);
+    let server = CustomServer::replace(&mut cluster, 0, |_| {});
+    let probe = Probe::new(&cluster, 0);
+    probe.wait_for_state(ServerState::Current);
+    let limits = fs::read_to_string(format!("/proc/{}/limits", server.0.id())).unwrap();
+    let line = limits.lines().find_map(|it| it.strip_prefix("Max core file size")).unwrap();
+    assert_eq!(line.split_whitespace().next(), Some("0"));
+    assert!(probe.fetch_metrics().contains("api_submit_seconds_bucket{le=\"5.0\"}"));
+}
+
 /// Tests the mechanism, because the delay itself depends on the kernel and on the host's load.
 #[test]
 #[should_panic(expected = "known issue fixtest24-01")]

@@ -34,6 +34,13 @@ impl RecentLatencies {
     }
 }
 
+/// A quantile is interpolated within its bucket, so the alert on 5 s needs a bound at exactly that value.
+fn list_submit_buckets() -> Vec<f64> {
+    let mut bounds: Vec<_> = exponential_buckets(0.01, 2.0, 13).chain([5.0]).collect();
+    bounds.sort_by(f64::total_cmp);
+    bounds
+}
+
 pub(super) struct ApiMetrics {
     submit_seconds: Histogram,
     refused_events: Family<[(&'static str, &'static str); 1], Counter>,
@@ -49,7 +56,7 @@ impl ApiMetrics {
         let latencies =
             RecentLatencies { previous: current.clone(), current, window_start: Instant::now() };
         let metrics = Self {
-            submit_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 13)),
+            submit_seconds: Histogram::new(list_submit_buckets()),
             refused_events: Family::default(),
             pending_events: Gauge::default(),
             connections: Gauge::default(),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 /// The suffixes of a size, each with its bytes.
-const UNITS: [(&str, u64); 9] = [
+const UNITS: [(&str, u64); 10] = [
     ("TiB", 1 << 40),
     ("GiB", 1 << 30),
     ("MiB", 1 << 20),
@@ -13,8 +13,11 @@ const UNITS: [(&str, u64); 9] = [
     ("GB", 1_000_000_000),
     ("MB", 1_000_000),
     ("kB", 1_000),
+    ("B", 1),
     ("", 1),
 ];
+/// Without a unit, these numbers mean a percentage or gigabytes rather than bytes. 1 prunes all that may be pruned.
+const AMBIGUOUS_NUMBERS: std::ops::Range<u64> = 2..100_000;
 
 /// The setting `max_disk_bytes`: the size of `data/` above which a server prunes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,12 @@ impl FromStr for DiskLimit {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse_number =
             |suffix| text.trim().strip_suffix(suffix)?.trim_end().parse::<u64>().ok();
+        if let Some(number) = parse_number("").filter(|it| AMBIGUOUS_NUMBERS.contains(it)) {
+            return Err(format!(
+                "max_disk_bytes is {number}, without a unit; expected a size such as \"{number}GB\" or \
+                 \"{number}B\", a share such as \"80%\", or \"unlimited\""
+            ));
+        }
         let percent = parse_number("%").filter(|it| (1..=100).contains(it));
         let bytes =
             UNITS.iter().find_map(|(unit, factor)| parse_number(unit)?.checked_mul(*factor));
@@ -86,6 +95,9 @@ impl From<DiskLimit> for LimitValue {
     fn from(limit: DiskLimit) -> Self {
         match limit {
             DiskLimit::Unlimited => Self::Text("unlimited".into()),
+            DiskLimit::Bytes(byte_count) if AMBIGUOUS_NUMBERS.contains(&byte_count) => {
+                Self::Text(format!("{byte_count}B"))
+            }
             DiskLimit::Bytes(byte_count) => Self::Bytes(byte_count),
             DiskLimit::Percent(percent) => Self::Text(format!("{percent}%")),
         }
@@ -159,7 +171,9 @@ mod tests {
     fn a_limit_is_a_size_a_share_or_unlimited() {
         let parse = |json| serde_json::from_str::<DiskLimit>(json);
         for (json, expected) in [
-            ("5000", DiskLimit::Bytes(5000)),
+            ("1", DiskLimit::Bytes(1)),
+            ("\"5kB\"", DiskLimit::Bytes(5000)),
+            ("5000000", DiskLimit::Bytes(5_000_000)),
             ("\"500 GB\"", DiskLimit::Bytes(500_000_000_000)),
             ("\"2TiB\"", DiskLimit::Bytes(2 << 40)),
             ("\"80%\"", DiskLimit::Percent(80)),
@@ -171,9 +185,18 @@ mod tests {
                 expected
             );
         }
-        for json in
-            ["0", "-1", "0.8", "\"0%\"", "\"101%\"", "\"1.5TB\"", "\"80G\"", "\"99999999999TB\""]
-        {
+        for json in [
+            "0",
+            "80",
+            "\"500\"",
+            "-1",
+            "0.8",
+            "\"0%\"",
+            "\"101%\"",
+            "\"1.5TB\"",
+            "\"80G\"",
+            "\"99999999999TB\"",
+        ] {
             assert!(parse(json).unwrap_err().to_string().contains("\"unlimited\""), "{json}");
         }
     }
