@@ -60,5 +60,5 @@ The link sets these times. A run with 12 million accounts did not finish on the 
 ## Limits
 
 - An installation after a long absence verifies and indexes all stored segments again, and reads of them fail until then.
-- A server on a forked branch that no peer can disprove halts at an installation only if its registrations differ. Otherwise the backfill replaces its entries.
+- A server on a forked branch that no peer can disprove halts only [after an installation](bugs/journal-03-fork-in-pruned-history.md).
 - Shards and tables are two files a segment in `data/`, which each start and each segment's end list.

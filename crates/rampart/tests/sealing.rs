@@ -215,7 +215,8 @@ fn pruned_members_and_a_pruned_mirror_serve_all_history() {
         "submit --json --server {} --key key.json --kind registration --body text",
         cluster.get_url(0)
     );
-    let position = run_rampart(&directory, &arguments).expect_json(0)["entry"]["position"].clone();
+    let receipt = run_rampart(&directory, &arguments).expect_json(0);
+    let position = &receipt["entry"]["position"];
     let events = register_accounts(&cluster, 0..7000);
     wait_until("all members prune", || {
         (0..4).all(|it| {
@@ -285,4 +286,11 @@ fn pruned_members_and_a_pruned_mirror_serve_all_history() {
         );
     }
     run_rampart(cluster.get_directory(), "audit --home server-0").expect_success();
+
+    // Only a running server can compare a receipt whose position is pruned.
+    std::fs::write(directory.join("receipt.json"), receipt.to_string()).unwrap();
+    let present = format!("present --server {} receipt.json", cluster.get_url(1));
+    run_rampart(&directory, &present).expect_success();
+    run_rampart(&directory, "resume plan --home server-0 --dir resume --evidence receipt.json")
+        .expect_failure(1, "which this server has pruned and cannot compare");
 }

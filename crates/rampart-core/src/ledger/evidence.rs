@@ -8,8 +8,9 @@ use super::day::RecordWriter;
 use super::effects::Effects;
 use super::fork_detector::{MESSAGE_INTERVAL, MessageLimiter, prove_prefix};
 use super::log::{Log, ignore_read_error};
+use super::pruned_certificates::PrunedCertificates;
 use super::{DayRecordKey, HaltReason, LedgerStore, StoreError};
-use crate::protocol::{ForkProof, LedgerMessage, LedgerReport, PrefixProof};
+use crate::protocol::{ForkProof, LedgerMessage, LedgerReport};
 use crate::{Context, Timestamp};
 use rampart_types::api::EvidenceOutcome;
 use rampart_types::{
@@ -76,6 +77,7 @@ pub(super) struct EvidenceTracker {
     recorded: Option<Checkpoint>,
     next_send_at: Timestamp,
     limiter: MessageLimiter,
+    pub pruned: PrunedCertificates,
 }
 
 impl EvidenceTracker {
@@ -100,6 +102,7 @@ impl EvidenceTracker {
             recorded,
             next_send_at: Timestamp::ZERO,
             limiter: MessageLimiter::default(),
+            pruned: PrunedCertificates::open(&*log.store, log.get_epoch())?,
         })
     }
 
@@ -142,8 +145,20 @@ impl EvidenceTracker {
         Ok(())
     }
 
-    /// Takes a verified `certificate`. Fails if the log contradicts it.
-    pub fn handle_certificate(
+    /// Takes a client's verified `certificate`. Fails if the stored entries contradict it.
+    pub fn handle_presented_certificate(
+        &mut self,
+        log: &mut Log,
+        certificate: CommitCertificate,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        if needs_stripe(log, &certificate) {
+            self.pruned.add_evidence(log, certificate.clone())?;
+        }
+        self.handle_certificate(log, certificate, effects)
+    }
+
+    fn handle_certificate(
         &mut self,
         log: &Log,
         certificate: CommitCertificate,
@@ -167,6 +182,11 @@ impl EvidenceTracker {
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
         let Some(certificate) = &self.pending else { return Ok(()) };
+        // A snapshot has passed the certificate, or the server has pruned it since an earlier start.
+        if needs_stripe(log, certificate) {
+            self.pruned.add_evidence(log, certificate.clone())?;
+            writer.queue_record(DayRecordKey::Evidence, Vec::new());
+        }
         let read_head = || log.store.get_head().map(|head| head.certificate.checkpoint);
         if !check_pending(log, certificate)?
             || (self.is_mirror && follows_empty_commits(certificate.checkpoint, read_head()))
@@ -209,8 +229,21 @@ impl EvidenceTracker {
     }
 }
 
+/// Returns whether the log in `store` has reached `checkpoint`, and lacks the entries for that root.
+pub(crate) fn is_root_pruned(store: &dyn LedgerStore, checkpoint: Checkpoint) -> bool {
+    let log_size = store.get_head().map(|head| head.certificate.checkpoint.log_size);
+    (Position(1)..=log_size.unwrap_or_default()).contains(&checkpoint.log_size)
+        && matches!(store.read_root(checkpoint.log_size), Err(StoreError::Pruned(_)))
+}
+
+/// Returns whether [`PrunedCertificates`] must compare the root of `certificate`.
+fn needs_stripe(log: &Log, certificate: &CommitCertificate) -> bool {
+    certificate.checkpoint.commit_index.get_epoch() == log.get_epoch()
+        && is_root_pruned(&*log.store, certificate.checkpoint)
+}
+
 /// A certificate stays pending while the root at its size is corrupt. If that root is pruned, only
-/// the certificate's order is compared.
+/// the certificate's order is compared here.
 fn assess_certificate(log: &Log, certificate: &CommitCertificate) -> EvidenceOutcome {
     let head = log.store.get_head().map(|head| head.certificate.checkpoint);
     let read_root = |size| match log.store.read_root(size) {
@@ -228,15 +261,10 @@ fn check_pending(log: &Log, certificate: &CommitCertificate) -> Result<bool, Hal
         return Ok(outcome == EvidenceOutcome::Pending);
     }
     let size = certificate.checkpoint.log_size.min(log.get_head().log_size);
-    let presented_proof = PrefixProof {
-        prefix: certificate.checkpoint.into(),
-        certificate: certificate.clone(),
-        consistency_proof: Vec::new(),
-    };
     let root_conflict =
         ignore_read_error(prove_prefix(&*log.store, size)).flatten().and_then(|own_proof| {
             HaltReason::from_fork_proof(
-                ForkProof::Root([own_proof, presented_proof]),
+                ForkProof::Root([own_proof, certificate.clone().into()]),
                 log.get_epoch(),
             )
         });

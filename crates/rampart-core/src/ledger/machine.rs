@@ -167,7 +167,7 @@ impl Ledger {
             }
             LedgerInput::Request(_) | LedgerInput::Evidence(_) if is_forked => {}
             LedgerInput::Evidence(certificate) => {
-                self.evidence.handle_certificate(&self.log, *certificate, effects)?;
+                self.evidence.handle_presented_certificate(&mut self.log, *certificate, effects)?;
             }
             LedgerInput::Request(LedgerRequest::Execute(commit)) => {
                 self.catch_up.observe_commit(&commit);
@@ -441,6 +441,7 @@ impl Ledger {
         }
         // The disk writes the blocks of earlier polls while this one appends.
         log.start_sync(effects);
+        self.evidence.pruned.add_replaced_head(log)?;
         self.catch_up.advance_log(log, sources, effects)?;
         log.reattach_blocks()?;
         log.start_sync(effects);
@@ -451,6 +452,7 @@ impl Ledger {
                 record_writer,
                 effects,
             )?;
+            self.evidence.pruned.poll(log, &mut self.history.fetcher)?;
         }
         self.repair.poll(log, (sources, &mut self.history.fetcher), effects)?;
         self.body_fetcher.poll(log, (sources, &mut self.history.fetcher), effects)?;
@@ -499,6 +501,10 @@ impl Ledger {
         self.joining.set_blocked_position(self.sealer.get_blocked_position(&self.log));
         let Self { log, joining, history, sources, effects, .. } = self;
         let has_room = history.has_room_for_segment();
+        let stripe_entry_count = self.context.federation.get_parameters().stripe_entry_count;
+        joining.set_protected_position(
+            self.evidence.pruned.get_last_position(stripe_entry_count, &history.fetcher),
+        );
         self.resealer.poll(
             (log, self.sealer.get_revision()),
             &mut history.fetcher,

@@ -63,10 +63,14 @@ pub enum DayRecordKey {
     ReplayKeys(u64),
     /// One of two copies of the control state, with the position that it follows.
     ControlState(u64),
+    /// A later position that the state of those copies also follows, with its digest.
+    ControlPosition,
     /// The positions of the proposals' events, which the copies of the control state lack.
     ProposalOrigins,
     /// The last presented certificate that the log did not reach at once.
     Evidence,
+    /// The certificates at pruned positions that are not known to be of this log.
+    PrunedCertificates,
     /// The element of the chain that leads to this configuration (M10).
     Transition(ConfigurationNumber),
     /// One of two coins, the active and the next one, with this server's encrypted share (M5).

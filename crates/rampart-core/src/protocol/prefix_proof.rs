@@ -24,6 +24,13 @@ pub struct PrefixProof {
     pub consistency_proof: Vec<Digest>,
 }
 
+/// The proof that a certified log starts with all its entries.
+impl From<CommitCertificate> for PrefixProof {
+    fn from(certificate: CommitCertificate) -> Self {
+        Self { prefix: certificate.checkpoint.into(), certificate, consistency_proof: Vec::new() }
+    }
+}
+
 impl PrefixProof {
     /// Returns whether the consistency proof and the certificate are valid.
     pub fn is_valid(&self, verifier: &dyn Verifier) -> bool {

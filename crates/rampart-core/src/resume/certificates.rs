@@ -4,11 +4,11 @@ use super::conflicts::{CertificateSource, KnownCertificate};
 use super::exports::Exports;
 use super::participant::Participant;
 use super::{ResumeHost, ResumeStore};
-use crate::ledger::{HaltReason, read_stored_evidence};
+use crate::ledger::{HaltReason, PrunedCertificates, is_root_pruned, read_stored_evidence};
 use anyhow::Result;
 use rampart_types::CommitCertificate;
 
-/// A server stores one presented certificate, and the two of a fork.
+/// The two certificates of a fork, and a presented or pruned one. Release 0.4.0 reads no more.
 pub(super) const MAX_EVIDENCE_COUNT: usize = 3;
 
 /// Returns the certificates that the server has stored beside its log.
@@ -17,10 +17,14 @@ pub(super) fn read_own_evidence(
     store: &dyn ResumeStore,
 ) -> Result<Vec<CommitCertificate>> {
     let epochs = participant.epochs;
-    let halt = HaltReason::read_record(store, epochs.followed_epoch.unwrap_or(epochs.epoch))?;
+    let linked_epoch = epochs.followed_epoch.unwrap_or(epochs.epoch);
+    let halt = HaltReason::read_record(store, linked_epoch)?;
     let proof = halt.as_ref().and_then(HaltReason::get_fork_proof);
     let forked = proof.into_iter().flat_map(|proof| proof.get_certificates()).cloned();
-    Ok(forked.chain(read_stored_evidence(store)?).collect())
+    // The server has compared a presented certificate before it pruned it, or lists it as pruned.
+    let presented = read_stored_evidence(store)?.filter(|it| !is_root_pruned(store, it.checkpoint));
+    let pruned = PrunedCertificates::open(store, linked_epoch)?.into_evidence();
+    Ok(forked.chain(presented).chain(pruned).take(MAX_EVIDENCE_COUNT).collect())
 }
 
 /// Returns the verified certificates of the clients, of `participant` and of `exports`.

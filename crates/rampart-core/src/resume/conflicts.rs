@@ -1,6 +1,7 @@
 //! Finds the receipts that a plan may void.
 
 use super::PlanSummary;
+use crate::ledger::StoreError;
 use anyhow::Result;
 use rampart_types::{Checkpoint, Epoch, Federation, Position, Round, ServerIndex, ServerSet};
 use std::{cmp::Ordering, fmt};
@@ -95,8 +96,9 @@ pub(super) struct PlanConflicts {
     warnings: Vec<String>,
 }
 
-/// Returns `false` if the planned log is known not to start with the shorter log of a checkpoint.
-pub(super) type PrefixCheck<'a> = &'a dyn Fn(Checkpoint) -> Result<bool>;
+/// Returns `false` if the planned log is known not to start with the shorter log of a checkpoint,
+/// and [`StoreError::Pruned`] if this server lacks the entries for that root.
+pub(super) type PrefixCheck<'a> = &'a dyn Fn(Checkpoint) -> Result<bool, StoreError>;
 
 impl PlanConflicts {
     pub fn new(planned: Checkpoint) -> Self {
@@ -125,20 +127,44 @@ impl PlanConflicts {
         for certificate in earlier {
             let is_decided = certificate.get_epoch() < decided_epoch;
             let is_from_file = matches!(certificate.source, CertificateSource::File(_));
-            if (is_decided && !is_from_file) || self.is_kept(certificate.checkpoint, is_prefix)? {
+            if is_decided && !is_from_file {
                 continue;
             }
-            match is_decided {
-                true => {
+            match (self.is_kept(certificate.checkpoint, is_prefix), is_decided) {
+                (Ok(true), _) | (Err(StoreError::Pruned(_)), true) => {}
+                (Ok(false), true) => {
                     self.warnings.push(format!("{certificate} that an earlier resume has voided"))
                 }
-                false => self.add_conflict(format!(
+                (Ok(false), false) => self.add_conflict(format!(
                     "{certificate} that this plan would void; {}",
                     certificate.get_remedy()
                 )),
+                (Err(StoreError::Pruned(_)), false) => self.add_pruned_certificate(certificate),
+                (Err(error), _) => return Err(error.into()),
             }
         }
         Ok(())
+    }
+
+    /// Adds a `certificate` whose root only a running server can compute, from the pruned stripe.
+    fn add_pruned_certificate(&mut self, certificate: &KnownCertificate) {
+        let message =
+            format!("{certificate}, which this server has pruned and cannot compare with the plan");
+        match certificate.source {
+            // Like an absent server, it cannot sign, and compares its log when it returns.
+            CertificateSource::Head(_) | CertificateSource::Detached(_) => {
+                self.warnings.push(format!(
+                    "{message}; that server halts after its start if they are of another branch"
+                ))
+            }
+            CertificateSource::Evidence(_) => self.add_conflict(format!(
+                "{message}; unless that server reports a fork, run it until it has downloaded the \
+                 log, and export again"
+            )),
+            CertificateSource::File(_) => self.add_conflict(format!(
+                "{message}; pass that file to `rampart present`, and omit it once it is consistent"
+            )),
+        }
     }
 
     /// Adds the `checkpoint` of a transition that the planned log lacks. No export excuses it, because
@@ -168,7 +194,10 @@ impl PlanConflicts {
             return Ok(());
         };
         let is_kept = match checkpoint {
-            Some(checkpoint) => self.is_kept(checkpoint, is_prefix)?,
+            Some(checkpoint) => match self.is_kept(checkpoint, is_prefix) {
+                Err(StoreError::Pruned(_)) => false,
+                result => result?,
+            },
             None => log_size <= self.planned.log_size,
         };
         if !is_kept && epoch != self.planned.commit_index.get_epoch() {
@@ -229,7 +258,7 @@ impl PlanConflicts {
     }
 
     /// Returns `false` if the planned log is known not to start with that of `checkpoint`.
-    fn is_kept(&self, checkpoint: Checkpoint, is_prefix: PrefixCheck) -> Result<bool> {
+    fn is_kept(&self, checkpoint: Checkpoint, is_prefix: PrefixCheck) -> Result<bool, StoreError> {
         match checkpoint.log_size.cmp(&self.planned.log_size) {
             Ordering::Greater => Ok(false),
             Ordering::Equal => Ok(checkpoint.log_root == self.planned.log_root),

@@ -10,7 +10,7 @@ use super::rules::describe_further_entries;
 use super::signatures::PlanQuorum;
 use super::steps::{list_own_signatures, replay_plan};
 use super::{PLAN_FILE_NAME, ResumeMachine, ResumeStore, ResumeWrite, StepOutcome};
-use crate::{Context, protocol::Commit};
+use crate::{Context, ledger::StoreError, protocol::Commit};
 use anyhow::{Context as _, Result, ensure};
 use rampart_types::{Checkpoint, Epoch, Position, ServerIndex};
 
@@ -183,10 +183,12 @@ impl ResumeMachine<'_> {
         let is_prefix = |checkpoint: Checkpoint| {
             let is_stored =
                 (Position(1)..=participant.get_log_size()).contains(&checkpoint.log_size);
-            Ok(!is_stored
-                || !store
-                    .read_root(checkpoint.log_size)
-                    .is_ok_and(|root| root != checkpoint.log_root))
+            match is_stored.then(|| store.read_root(checkpoint.log_size)) {
+                Some(Ok(root)) => Ok(root == checkpoint.log_root),
+                Some(Err(error @ StoreError::Pruned(_))) => Err(error),
+                // A server that cannot read its log must still be able to join and repair it.
+                Some(Err(_)) | None => Ok(true),
+            }
         };
         let mut conflicts = PlanConflicts::new(plan.checkpoint);
         conflicts.check_certificates(&certificates, participant.get_log_epoch(), &is_prefix)?;

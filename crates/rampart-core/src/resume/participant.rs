@@ -165,6 +165,15 @@ impl Participant {
         signed_epoch.max(self.epochs.epoch).max(self.get_log_epoch())
     }
 
+    /// Returns the highest epoch that a new plan must exceed. Unlike [`Self::get_used_epoch`], it also
+    /// follows from the files that outlast a loss of `epoch.json`, and from an unfinished `sign`.
+    pub fn get_highest_epoch(&self) -> Epoch {
+        let transitions = self.chain.list_transitions().iter();
+        (transitions.map(|it| it.certificate.checkpoint.commit_index.get_epoch()))
+            .chain(self.records.signed_epoch.filter(|it| *it < Epoch::MAX))
+            .fold(self.get_used_epoch(), Epoch::max)
+    }
+
     pub fn has_signed(&self, checkpoint: Checkpoint) -> bool {
         self.signed_plan.as_ref().is_some_and(|plan| plan.checkpoint == checkpoint)
     }

@@ -10,7 +10,7 @@ use super::rules::{check_epoch, check_export, compare_with_plan, select_epoch};
 use super::signatures::{PlanQuorum, format_signature_name, read_signatures};
 use super::{PLAN_FILE_NAME, ResumeMachine, ResumeStore, ResumeWrite, StepOutcome};
 use crate::Context;
-use crate::ledger::{EpochStart, StoreError};
+use crate::ledger::EpochStart;
 use crate::protocol::Commit;
 use anyhow::{Context as _, Result, ensure};
 use rampart_types::{Checkpoint, Epoch, Round, ServerSet, Statement};
@@ -50,7 +50,7 @@ impl<'a> ResumeMachine<'a> {
             history: ServerHistory {
                 detached_certificate: participant.detached_certificate.clone(),
                 has_lost_disk,
-                used_epoch: participant.get_used_epoch(),
+                used_epoch: participant.get_highest_epoch(),
                 data_id: participant.writer.read_or_create_data_id()?,
                 evidence: read_own_evidence(&participant, &*store)?,
             },
@@ -83,7 +83,7 @@ impl<'a> ResumeMachine<'a> {
         let mut own =
             participant.replay_commits(|replay| exports.extend_replay(replay, files).map(drop))?;
         let head_index = participant.get_head().map(|it| it.commit_index).unwrap_or_default();
-        let (own_epoch, log_epoch) = (participant.get_used_epoch(), participant.get_log_epoch());
+        let (own_epoch, log_epoch) = (participant.get_highest_epoch(), participant.get_log_epoch());
         let certificates = collect_certificates(self.host, &participant, &*store, &exports)?;
         let epoch = select_epoch(
             own_epoch,
@@ -355,11 +355,7 @@ fn find_conflicts(
     certificates: &[KnownCertificate],
     start: &EpochStart,
 ) -> Result<PlanConflicts> {
-    let is_prefix = |checkpoint| match start.extends_checkpoint(checkpoint) {
-        // As on a running server (R7), a pruned root is not compared.
-        Err(StoreError::Pruned(_)) => Ok(true),
-        result => Ok(result?),
-    };
+    let is_prefix = |checkpoint| start.extends_checkpoint(checkpoint);
     let mut conflicts = PlanConflicts::new(start.get_checkpoint());
     conflicts.check_certificates(certificates, participant.get_log_epoch(), &is_prefix)?;
     let own_signatures = list_own_signatures(participant, own.detached_round);

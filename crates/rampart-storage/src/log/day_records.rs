@@ -104,9 +104,11 @@ impl DayRecords {
 fn format_file_name(key: DayRecordKey) -> String {
     match key {
         DayRecordKey::ControlState(slot) => format!("control-state-{slot}"),
+        DayRecordKey::ControlPosition => "control-position".to_owned(),
         DayRecordKey::ProposalOrigins => "proposal-origins".to_owned(),
         DayRecordKey::Progress => "day-progress".to_owned(),
         DayRecordKey::Evidence => "evidence".to_owned(),
+        DayRecordKey::PrunedCertificates => "pruned-certificates".to_owned(),
         DayRecordKey::Transition(number) => format!("transition-{number}"),
         DayRecordKey::Coin(slot) => format!("coin-{slot}"),
         DayRecordKey::Halt => "halt".to_owned(),

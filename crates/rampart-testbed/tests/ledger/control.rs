@@ -92,6 +92,29 @@ fn restart_reads_only_the_entries_after_either_stored_copy() {
 }
 
 #[test]
+fn an_unchanged_state_is_copied_twice_and_a_restart_still_reads_only_recent_entries() {
+    let mut federation = TestFederation::start(4, 1);
+    pass_proposal(&mut federation);
+    federation.commit_votes(30, 100);
+    let middle_events = federation.create_votes(1);
+    federation.commit(&middle_events);
+    federation.commit_votes(40, 100);
+    federation.commit(&[sign_proposal(&federation, 1)]);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.network.stop(0);
+    for slot in 0..2 {
+        let key = DayRecordKey::ControlState(slot);
+        let record = open_log_store(&federation, 0).read_day_record(key).unwrap().unwrap();
+        let (position, _): (Position, ControlState) = borsh::from_slice(&record).unwrap();
+        assert!(position < Position(3000), "slot {slot} was rewritten at position {position}");
+    }
+    // No peer runs, so a read of this entry would wait for ever.
+    corrupt_event(&federation.network.servers[0].disk, &middle_events[0]);
+    federation.network.start(0);
+    assert_eq!(wait_for_state(&mut federation, 0).get_proposals().len(), 2);
+}
+
+#[test]
 fn restart_restores_the_origin_of_a_proposal_from_its_record_or_from_the_log() {
     for has_record in [true, false] {
         let mut federation = TestFederation::start(4, 1);

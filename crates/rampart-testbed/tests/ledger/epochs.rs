@@ -87,6 +87,29 @@ fn joiner_stores_no_voided_entries_although_their_certificate_is_valid() {
 }
 
 #[test]
+fn a_server_of_a_branch_that_all_peers_have_pruned_halts_in_a_later_epoch() {
+    let [mut federation, mut other] =
+        [(); 2].map(|()| TestFederation::start_with_stripes(4, 4, 16));
+    other.create_votes(1);
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.commit_votes(1, 3));
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.network.stop(3));
+    federation.network.servers[3].disk = other.network.servers[3].disk.copy();
+    federation.seal_segments(24);
+    for server in 0..2 {
+        federation.set_disk_limit(server, DiskLimit::Bytes(1));
+        federation.wait_for_pruning(server, PruningWait::Retention);
+    }
+    federation.network.stop(2);
+    let mut resumed = start_epoch(federation);
+    resumed.network.start(3);
+    resumed.set_target(3);
+    resumed.network.run_for(Duration::from_secs(60));
+    let halt_reason = &resumed.network.get_process(3).halt_reason;
+    assert!(matches!(halt_reason, Some(HaltReason::Fork { proof: None, .. })), "{halt_reason:?}");
+    assert!(resumed.network.get_process(0).halt_reason.is_none());
+}
+
+#[test]
 fn a_server_with_a_damaged_block_that_all_peers_have_pruned_joins_a_later_epoch() {
     let mut federation = TestFederation::start_with_stripes(4, 4, 16);
     federation.commit_votes(1, 1);

@@ -1,11 +1,11 @@
 //! Forks and mismatches halt every server that learns of them, also after a restart.
 
 use crate::federation::{IMPORTED_ACCOUNT, TestFederation, get_stored_index};
-use rampart_core::ledger::HaltReason;
+use rampart_core::ledger::{HaltReason, LedgerInput, sealing::SharedLog};
 use rampart_core::protocol::{LedgerMessage, LedgerRequest};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::api::{DiskLimit, PruningWait};
-use rampart_types::{EventKind, Position};
+use rampart_types::{CommitCertificate, EventKind, Position};
 use std::time::Duration;
 
 pub const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
@@ -153,4 +153,76 @@ fn a_checkpoint_mismatch_survives_a_power_loss() {
     federation.network.restart(3);
     let halt_reason = &federation.network.get_process(3).halt_reason;
     assert!(matches!(halt_reason, Some(HaltReason::CheckpointMismatch(_))), "{halt_reason:?}");
+}
+
+/// Returns a federation whose servers 1 to 3 have pruned, and the certificate of a branch that differs
+/// only in the last entries of its incomplete second stripe. Server 0 is stopped, and has that branch
+/// if `is_forked`, and otherwise their common prefix.
+fn create_pruned_fork(is_forked: bool) -> (TestFederation, CommitCertificate) {
+    let [mut federation, mut other] =
+        [(); 2].map(|()| TestFederation::start_with_stripes(4, 4, 16));
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.commit_votes(1, 19));
+    let common_disk = federation.network.servers[0].disk.copy();
+    other.create_votes(1);
+    other.commit_votes(1, 3);
+    federation.commit_votes(1, 3);
+    federation.seal_segments(24);
+    (1..4).for_each(|server| federation.set_disk_limit(server, DiskLimit::Bytes(1)));
+    (1..4).for_each(|server| federation.wait_for_pruning(server, PruningWait::Retention));
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.network.stop(0));
+    federation.network.servers[0].disk =
+        if is_forked { other.network.servers[0].disk.copy() } else { common_disk };
+    (federation, other.certificates.pop().unwrap())
+}
+
+#[test]
+fn a_fork_at_a_position_that_all_peers_have_pruned_halts_all_servers() {
+    for is_restarted in [false, true] {
+        let (mut federation, _) = create_pruned_fork(true);
+        federation.network.start(0);
+        let forked_entries = federation.read_log(0);
+        federation.set_target(0);
+        federation.network.run_until(|network| get_stored_index(network, 0) > 2);
+        if is_restarted {
+            federation.network.restart(0);
+            federation.set_target(0);
+        }
+        federation.network.run_for(Duration::from_secs(120));
+        expect_fork_halt(&mut federation, 0..4);
+        let log = federation.get_log(0);
+        let positions = Position(1)..=Position(forked_entries.len() as u64);
+        let stored_entries = SharedLog::read_old_entries(&log, Position(1), positions).unwrap();
+        assert_eq!(stored_entries, forked_entries);
+    }
+}
+
+#[test]
+fn a_server_whose_head_all_peers_have_pruned_backfills_its_log_without_a_halt() {
+    let (mut federation, _) = create_pruned_fork(false);
+    federation.network.start(0);
+    federation.set_target(0);
+    federation.network.run_until(|network| get_stored_index(network, 0) > 1);
+    federation.network.run_until(|it| it.get_process(0).log.get_first_position() == Position(1));
+    assert!((0..4).all(|server| federation.network.get_process(server).halt_reason.is_none()));
+}
+
+#[test]
+fn a_presented_certificate_that_contradicts_a_pruned_position_halts_all_servers() {
+    let (mut federation, forked_certificate) = create_pruned_fork(false);
+    let kept_certificate = federation.certificates[1].clone();
+    federation.network.deliver(1, LedgerInput::Evidence(Box::new(kept_certificate)));
+    federation.network.run_for(Duration::from_secs(10));
+    assert!(federation.network.get_process(1).halt_reason.is_none());
+    federation.network.deliver(1, LedgerInput::Evidence(Box::new(forked_certificate)));
+    expect_fork_halt(&mut federation, 1..4);
+}
+
+#[test]
+fn a_pending_certificate_that_a_snapshot_passes_is_compared() {
+    let (mut federation, forked_certificate) = create_pruned_fork(false);
+    federation.network.start(0);
+    federation.network.deliver(0, LedgerInput::Evidence(Box::new(forked_certificate)));
+    federation.set_target(0);
+    federation.network.run_for(Duration::from_secs(120));
+    expect_fork_halt(&mut federation, 0..4);
 }

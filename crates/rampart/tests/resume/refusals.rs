@@ -159,14 +159,44 @@ fn a_return_to_a_voided_log_takes_a_new_epoch() {
     federation.expect_complete_logs();
 }
 
+fn delete_epoch_files(federation: &LocalFederation, index: usize) {
+    let home = &federation.homes[index];
+    fs::remove_file(home.get_epoch_path()).unwrap();
+    fs::remove_file(home.get_directory().join("signed-plan.bin")).unwrap();
+}
+
+#[test]
+fn signers_whose_homes_have_lost_the_signed_epoch_plan_a_new_one() {
+    let mut federation = LocalFederation::create();
+    federation.save_events(&ALL_SERVERS, 1);
+    federation.create_plan(0, &ALL_SERVERS);
+    federation.run_steps(SIGN, 0, &ALL_SERVERS);
+    ALL_SERVERS.into_iter().for_each(|index| delete_epoch_files(&federation, index));
+    federation.resume(1, &ALL_SERVERS);
+    assert_eq!(federation.read_head(0).unwrap().commit_index, Epoch(2).get_start_index());
+}
+
+#[test]
+#[should_panic(expected = "known issue U3")]
+fn servers_that_have_lost_every_record_of_an_epoch_plan_a_new_one() {
+    let mut federation = void_receipts_of_server_0();
+    for index in [1, 2] {
+        federation.wipe(index);
+        delete_epoch_files(&federation, index);
+    }
+    federation.download_log(&[0, 1, 2]);
+    federation.discard_after = Some(Position(41));
+    federation.resume(1, &[0, 1, 2]);
+    let epoch = federation.read_head(0).unwrap().commit_index.get_epoch();
+    assert!(epoch > Epoch(1), "known issue U3: epoch {epoch} is used twice");
+}
+
 #[test]
 fn finish_refuses_the_log_of_another_plan_of_its_epoch() {
     let mut federation = void_receipts_of_server_0();
     for index in [1, 2] {
         federation.wipe(index);
-        let home = &federation.homes[index];
-        fs::remove_file(home.get_epoch_path()).unwrap();
-        fs::remove_file(home.get_directory().join("signed-plan.bin")).unwrap();
+        delete_epoch_files(&federation, index);
     }
     federation.download_log(&[0, 1, 2]);
     federation.discard_after = Some(Position(41));

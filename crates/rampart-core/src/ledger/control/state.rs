@@ -116,11 +116,15 @@ impl ControlState {
         if self.is_dormant {
             return ControlSummary::Dormant;
         }
-        let control_state = *self.digest.get_or_init(|| self.compute_digest());
+        let control_state = self.get_digest();
         let sealed_segment = self.seals.get_newest_seal().map(Seal::compute_digest);
         let digests =
             ControlDigests { control_state, sealed_segment: sealed_segment.unwrap_or_default() };
         ControlSummary::Active { configuration_number: self.get_configuration().number, digests }
+    }
+
+    pub(super) fn get_digest(&self) -> Digest {
+        *self.digest.get_or_init(|| self.compute_digest())
     }
 
     /// Hashes each large immutable part through the digest or ID that covers it, because a faulty

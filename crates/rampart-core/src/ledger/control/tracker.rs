@@ -17,8 +17,8 @@ use crate::ledger::{
 };
 use crate::protocol::MAX_CHUNK_BYTES;
 use rampart_types::{
-    BodyPolicy, CertifiedState, ControlSummary, Entry, EventId, Federation, FederationId, Position,
-    encode,
+    BodyPolicy, CertifiedState, ControlSummary, Digest, Entry, EventId, Federation, FederationId,
+    Position, encode,
 };
 use std::sync::Arc;
 
@@ -50,6 +50,8 @@ pub(in crate::ledger) struct ControlTracker {
     snapshot_retry_at: Option<Timestamp>,
     copy_interval: u64,
     last_copy_position: Position,
+    /// The state that this process has written to each slot.
+    copied_digests: [Option<Digest>; 2],
     reported_summary: Option<ControlSummary>,
 }
 
@@ -103,6 +105,12 @@ impl ControlTracker {
                 copies.push(StateCopy { position, state, slot });
             }
         }
+        let record = store.read_day_record(DayRecordKey::ControlPosition)?;
+        if let Some((position, digest)) = record.and_then(|it| borsh::from_slice(&it).ok())
+            && let Some(copy) = copies.iter().rfind(|it| it.state.get_digest() == digest)
+        {
+            copies.push(StateCopy { position, ..copy.clone() });
+        }
         let certified_state = copies
             .iter()
             .map(|copy| &copy.state)
@@ -138,6 +146,7 @@ impl ControlTracker {
             snapshot_retry_at,
             copy_interval: (replay_window / COPIES_PER_REPLAY_WINDOW).max(MIN_COPY_INTERVAL),
             last_copy_position,
+            copied_digests: [None; 2],
             reported_summary: None,
         })
     }
@@ -234,13 +243,20 @@ impl ControlTracker {
             .inspect_err(|_| (self.current.position, self.current.state) = previous)
     }
 
-    /// Reports a changed state, and stores a copy once in each interval.
+    /// Reports a changed state, and stores a copy once in each interval. The coin's dealings and the
+    /// erased positions take megabytes, so a copy that has the state already only gets the position.
     pub fn publish_state(&mut self, writer: &mut RecordWriter, effects: &mut Effects) {
         let Some(state) = self.get_state().cloned() else { return };
         let StateCopy { position, slot, .. } = &mut self.current;
         if *position >= self.last_copy_position + self.copy_interval {
             (self.last_copy_position, *slot) = (*position, 1 - *slot);
-            writer.queue_record(DayRecordKey::ControlState(*slot), encode(&(*position, &state)));
+            let digest = state.get_digest();
+            if self.copied_digests[*slot as usize].replace(digest) == Some(digest) {
+                writer.queue_record(DayRecordKey::ControlPosition, encode(&(*position, digest)));
+            } else {
+                writer
+                    .queue_record(DayRecordKey::ControlState(*slot), encode(&(*position, &state)));
+            }
             if state.iter_voting_policy_changes().next().is_some() {
                 writer.queue_record(DayRecordKey::ProposalOrigins, encode(&state.proposal_origins));
             }

@@ -120,6 +120,11 @@ impl Joining {
         self.joiner.blocked_position = position;
     }
 
+    /// Keeps the backfill from replacing the stored entries up to `position`, which may be of another branch.
+    pub fn set_protected_position(&mut self, position: Position) {
+        self.segments.protected_position = position;
+    }
+
     pub fn set_target_unavailable(&mut self, is_unavailable: bool) {
         self.joiner.is_target_unavailable = is_unavailable;
     }

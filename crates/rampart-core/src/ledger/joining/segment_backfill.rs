@@ -213,6 +213,8 @@ pub(super) struct SegmentBackfill {
     is_decoding: bool,
     /// The position whose stripe is being fetched.
     fetched_position: Option<Position>,
+    /// No segment with a position up to this one is written.
+    pub protected_position: Position,
 }
 
 impl SegmentBackfill {
@@ -226,6 +228,7 @@ impl SegmentBackfill {
             awaited_position: None,
             is_decoding: false,
             fetched_position: None,
+            protected_position: Position(0),
         }
     }
 
@@ -336,9 +339,8 @@ impl SegmentBackfill {
     ) {
         let fetched_position = self.fetched_position.take();
         let seal = stores.log.find_seal(stores.log.get_first_position() - 1);
-        let Some(seal) =
-            seal.filter(|it| has_room && it.first_position > stores.log.get_missing_table_size())
-        else {
+        let skipped_size = stores.log.get_missing_table_size().max(self.protected_position);
+        let Some(seal) = seal.filter(|it| has_room && it.first_position > skipped_size) else {
             self.segment = None;
             return;
         };

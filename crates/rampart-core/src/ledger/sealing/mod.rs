@@ -21,7 +21,8 @@ pub(super) use worker::Goal;
 pub use worker::KEPT_SNAPSHOT_COUNT;
 
 use super::snapshot::{BaseError, LogBase, Snapshot, SnapshotManifest, SnapshotStore};
-use super::{DiskUsage, StoreError};
+use super::{DiskUsage, SealedStripe, StoreError};
+use crate::protocol::PrefixProof;
 use bytes::Bytes;
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, EventId, Position, Seal, StripeTable};
@@ -111,6 +112,14 @@ pub trait SharedLog: Send + Sync {
     ) -> Result<(Bytes, u64), StoreError>;
 
     fn read_root(&self, size: Position) -> Result<Digest, StoreError>;
+
+    /// Proves the root of the first `size` entries against the synced head, if there is one. `stripe`
+    /// has the pruned position `size`.
+    fn prove_prefix(
+        &self,
+        size: Position,
+        stripe: Arc<SealedStripe>,
+    ) -> Result<Option<PrefixProof>, StoreError>;
 
     /// Returns whether the log starts with `prefix`, which must end at a stripe that is stored or
     /// precedes the first stored one.

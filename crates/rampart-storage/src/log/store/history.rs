@@ -6,7 +6,8 @@ use crate::{DirectoryStore, LogReader};
 use bytes::Bytes;
 use rampart_core::ledger::sealing::{HistoryStores, ShardStore, SharedLog};
 use rampart_core::ledger::snapshot::{BaseError, LogBase, SnapshotManifest};
-use rampart_core::ledger::{DiskUsage, ObjectStore, StoreError};
+use rampart_core::ledger::{DiskUsage, ObjectStore, SealedStripe, StoreError};
+use rampart_core::protocol::{LogPrefix, PrefixProof};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Digest, Entry, EventId, Position, Seal, StripeTable};
 use std::{ops::RangeInclusive, sync::Arc};
@@ -158,6 +159,25 @@ impl SharedLog for LogReader {
 
     fn read_root(&self, size: Position) -> Result<Digest, StoreError> {
         self.log.read_tree(&self.log.get_served_tip(), |tree| tree.read_subtree_hash(0..size.0))
+    }
+
+    fn prove_prefix(
+        &self,
+        size: Position,
+        stripe: Arc<SealedStripe>,
+    ) -> Result<Option<PrefixProof>, StoreError> {
+        let tip = self.log.get_served_tip();
+        let Some(certificate) = tip.head.as_ref().map(|head| head.certificate.clone()) else {
+            return Ok(None);
+        };
+        self.log.read_tree(&tip, |tree| {
+            tree.old_stripes = Some(vec![stripe]);
+            Ok(Some(PrefixProof {
+                prefix: LogPrefix { size, root: tree.read_subtree_hash(0..size.0)? },
+                consistency_proof: tree.prove_consistency(size, certificate.checkpoint.log_size)?,
+                certificate,
+            }))
+        })
     }
 
     fn has_prefix(&self, prefix: &MerkleFrontier) -> Result<bool, StoreError> {
