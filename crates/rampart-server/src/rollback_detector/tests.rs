@@ -302,3 +302,17 @@ fn the_id_of_data_outlasts_a_restart_but_no_rollback() {
     assert_ne!(new_id, id);
     assert_eq!(RollbackDetector::open(&test.home).read_original_id(), Some(new_id));
 }
+
+/// The files equal those of a snapshot of `data/` that is restored into a rebuilt home.
+#[test]
+#[should_panic(expected = "known issue doc-09")]
+fn the_latest_data_in_a_rebuilt_home_needs_no_confirmation() {
+    let test = TestHome::create();
+    assert_eq!(test.start_server(), None);
+    fs::remove_file(&test.home_path).unwrap();
+    assert_eq!(
+        test.start_server(),
+        None,
+        "known issue doc-09: a restart of a quorum stops commits"
+    );
+}
