@@ -548,7 +548,11 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "A directory or an S3 prefix for a copy of the sealed log. Default: none.",
     ),
     ("vote_absent_days", "30", "Vote to remove members that are absent this long. 0: never."),
-    ("vote_version_percent", "90", "Vote for a version that this share of members has. 0: never."),
+    (
+        "vote_version_percent",
+        "100",
+        "Vote for a version that this share of the running members has. 0: never.",
+    ),
     ("vote_with", "[]", "Vote as most of the members with these IDs have voted, 3 days later."),
     (
         "confirm_intact",

@@ -263,7 +263,9 @@ impl Parameters {
     /// Checks that a federation of `member_count` members satisfies `min_member_count`, and that its
     /// `seal` records fill at most a quarter of a segment. They could otherwise fill segments endlessly.
     pub fn check_member_count(&self, member_count: usize) -> Result<(), ParameterError> {
-        check_range("segment_bytes", self.segment_bytes, (member_count as u64) << 10..=1 << 30)?;
+        let min_bytes =
+            member_count as u64 * crate::parameter_hazards::MIN_SEGMENT_BYTES_PER_MEMBER;
+        check_range("segment_bytes", self.segment_bytes, min_bytes..=1 << 30)?;
         let range = 1..=member_count as u64;
         self.min_member_count.map_or(Ok(()), |count| check_range("min_member_count", count, range))
     }

@@ -40,7 +40,11 @@ fn cluster_up_names_an_invalid_setting_and_creates_nothing() {
         ("--parameter segment_bytes=1", 1, "segment_bytes is 1; expected 1024 to"),
         ("--parameter stripe_entry_count=12", 1, "expected a power of two"),
         ("--parameter min_member_count=2", 1, "min_member_count is 2; expected 1 to 1"),
+        ("--parameter stripe_entry_count=1", 1, "expected at least 128"),
+        ("--parameter replay_window=1", 1, "would expire before they are ordered"),
+        ("--day-iterations 9007199254740991", 1, "no proposal can end a day"),
         ("--config colour=1", 1, "colour"),
+        ("--config max_disk_bytes=80", 1, "without a unit"),
     ] {
         let up = format!("cluster up --servers 1 --dir dev {option}");
         run_rampart(directory.path(), &up).expect_failure(exit_code, cause);
@@ -61,4 +65,26 @@ fn ceremony_of_version_1_keeps_its_plan_id_and_federation_id() {
             "4d679dcdafca6d29e1521a29cfcc7cf83159ff534bd6e121c7925b420e52a3d8"
         ]
     );
+}
+
+#[test]
+fn plan_and_deal_refuse_parameters_that_stop_days_or_sealing() {
+    let directory = TempDir::new().unwrap();
+    let run_command = |arguments: &str| run_rampart(directory.path(), arguments);
+    run_command("init --home ada --name ada --address 127.0.0.1:1").expect_success();
+    let plan = "genesis plan --dir ceremony ada/descriptor.json --day-iterations 12345";
+    for (parameter, cause) in [
+        ("day_iterations=9007199254740991", "no proposal can end a day"),
+        ("day_min_duration_ms=100", "expected at least 1000"),
+        ("stripe_entry_count=1", "the table of a segment"),
+        ("segment_bytes=4096", "the manifest of a snapshot"),
+    ] {
+        run_command(&format!("{plan} --parameter {parameter}")).expect_failure(1, cause);
+        assert!(!directory.path().join("ceremony").exists());
+    }
+    run_command(plan).expect_success();
+    let path = directory.path().join("ceremony/plan.json");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replace(": 12345", ": 9007199254740991")).unwrap();
+    run_command("genesis deal --home ada --dir ceremony").expect_failure(1, "the plan is harmful");
 }

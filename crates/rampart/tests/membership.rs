@@ -155,6 +155,8 @@ fn invalid_proposal_is_refused_with_its_cause_and_takes_no_position() {
         ("--set gc_depth=5", 1, "gc_depth is 5; expected 12 to 1000"),
         ("--set gc_depth=many", 2, "expected an unsigned integer"),
         ("--set gc_depth=40", 1, "changes nothing"),
+        ("--set day_iterations=9007199254740991", 1, "no proposal can end a day"),
+        ("--set day_min_duration_ms=100", 1, "expected at least 1000"),
         ("--set colour=1", 1, "unknown field `colour`"),
         ("--set replay_window=5", 1, "replay_window can never change"),
         ("--protocol-version 7", 1, "lowers the protocol version"),

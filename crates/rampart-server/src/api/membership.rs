@@ -174,6 +174,9 @@ pub(super) fn find_waiting_reason(state: &ControlState) -> Option<String> {
 fn describe_pending_change(state: &ControlState) -> String {
     let configuration = state.get_configuration();
     let pending = state.get_pending_change().expect("a proposal or request is pending");
+    if let Some(hazard) = state.find_pending_hazard() {
+        return format!("this server refuses to activate it, so vote no on it: {hazard}");
+    }
     if let Some(generation) = &pending.key_generation {
         let committee = generation.get_configuration().get_committee();
         return match generation.get_selected() {

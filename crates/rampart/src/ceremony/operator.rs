@@ -42,11 +42,14 @@ struct Participant {
 pub(super) fn run_deal(arguments: OperatorArguments, output: Output) -> Result<()> {
     let Participant { secrets, directory, index, .. } = Participant::open(arguments)?;
     let ceremony = &directory.ceremony;
+    let parameters = ceremony.get_parameters();
+    parameters
+        .check_founding(ceremony.get_committee().get_size())
+        .context("the plan is harmful")?;
     directory.parse_peer_addresses()?;
     directory.read_accounts()?;
     let path = directory.publish_message(DEALINGS, index, &ceremony.deal(&secrets)?)?;
 
-    let parameters = ceremony.get_parameters();
     let daily_steps =
         calibrate_day_iterations(Duration::from_millis(parameters.day_min_duration_ms));
     let chain_percent = 100.0 * parameters.day_iterations as f64 / daily_steps as f64;

@@ -111,8 +111,9 @@ pub(super) fn run_plan(arguments: PlanArguments, output: Output) -> Result<()> {
     let summary_text = import.as_ref().map(|import| format!("{}\n", import.summary));
     let nonce = Digest(generate_seed()?);
     let plan = Plan { version: GENESIS_VERSION, nonce, parameters, accounts, participants };
-    let directory =
-        CeremonyDirectory::create(arguments.directory, Ceremony::new(plan)?, account_file)?;
+    let ceremony = Ceremony::new(plan)?;
+    ceremony.get_parameters().check_founding(ceremony.get_committee().get_size())?;
+    let directory = CeremonyDirectory::create(arguments.directory, ceremony, account_file)?;
     let ceremony = &directory.ceremony;
     output.print_result(
         &json!({

@@ -296,6 +296,8 @@ fn create_cluster(arguments: &UpArguments) -> Result<(Cluster, Option<PortRange>
     parameters.leader_slot_count = tuning.leader_slot_count.unwrap_or(parameters.leader_slot_count);
     parameters.day_iterations = tuning.day_iterations.unwrap_or(parameters.day_iterations);
     *parameters = override_parameters(parameters, arguments.parameter_overrides.clone())?;
+    parameters.check_member_count(server_count)?;
+    parameters.check_development_founding(server_count)?;
     check_cluster_memory(server_count, parameters.gc_depth, spec.test_account_count)?;
     let config_overrides: toml::Table = arguments.config_overrides.iter().cloned().collect();
     let interval_override = config_overrides.get("round_interval_ms");

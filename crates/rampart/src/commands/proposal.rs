@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use rampart_client::{ServerClient, escape_text};
-use rampart_core::ledger::control::{ChangeError, plan_proposal};
+use rampart_core::ledger::control::{ChangeError, check_vote_hazards, plan_proposal};
 use rampart_server::PeerAddress;
 use rampart_types::api::{ProgressStatus, ProposalStatus, StageName};
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
@@ -207,7 +207,10 @@ fn build_actions(
         "it has {action_count} actions; the limit is {MAX_ACTION_COUNT}"
     );
     match plan_proposal(configuration, &actions) {
-        Ok(_) => Ok(actions),
+        Ok(change) => {
+            check_vote_hazards(configuration, &change)?;
+            Ok(actions)
+        }
         Err(error @ ChangeError::TooFewMembers { member_count: member_count @ 1.., .. }) => {
             bail!("{error}; replace members instead, or add --set min_member_count={member_count}")
         }
@@ -243,6 +246,10 @@ async fn cast_vote(
         bail!("proposal {proposal_id} is {}: {}", progress.stage, progress.reason);
     }
     let is_yes = choice == Choice::Yes;
+    if is_yes && let Ok(change) = plan_proposal(&session.configuration, &actions) {
+        check_vote_hazards(&session.configuration, &change)
+            .with_context(|| format!("proposal {proposal_id} is harmful"))?;
+    }
     if !(if is_yes { yes_votes } else { no_votes }).contains(&session.own_index) {
         if is_yes {
             check_shard_holders(session, &actions).await?;

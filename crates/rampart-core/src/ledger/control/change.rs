@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
     AccountKey, Action, BodyPolicy, Configuration, ConfigurationChange, DROP_REJECTED_BODIES_NAME,
-    IdentityKey, MAX_SERVER_COUNT, MIN_MEMBER_COUNT_NAME, Member, MemberId, ParameterValue,
-    Parameters, RequestAction, compute_min_member_count,
+    IdentityKey, MAX_SERVER_COUNT, MIN_MEMBER_COUNT_NAME, Member, MemberId, ParameterHazard,
+    ParameterValue, Parameters, RequestAction, compute_min_member_count,
 };
 use std::collections::BTreeSet;
 
@@ -49,6 +49,8 @@ pub enum ChangeError {
     NoAnnouncement,
     #[error("so many members have voted no after it passed that it has lost its quorum")]
     Cancelled,
+    #[error("its parameters or its number of members would stop days or sealing for good")]
+    Hazard,
 }
 
 /// Checks the signatures of `descriptors`, which takes about 2 ms each.
@@ -115,6 +117,54 @@ pub fn plan_proposal<'a>(
     }
 }
 
+/// Checks that a valid `change` stops neither days nor sealing. A hazard that `configuration` has
+/// already blocks no change that leaves it as it is.
+pub fn check_hazards(
+    configuration: &Configuration,
+    change: &ConfigurationChange,
+) -> Result<(), ParameterHazard> {
+    let parameters = build_next_parameters(configuration, change).expect("the change is valid");
+    if changes_day(change) {
+        parameters.check_day_chain()?;
+    }
+    let new_members =
+        change.members.iter().filter(|it| configuration.find_member(&it.id).is_none());
+    match new_members.count().saturating_sub(change.removed_members.len()) {
+        0 => Ok(()),
+        count => parameters.check_member_capacity((configuration.members.len() + count) as u64),
+    }
+}
+
+/// Like [`check_hazards`], before a yes vote. It also refuses days that are too short for a later change.
+pub fn check_vote_hazards(
+    configuration: &Configuration,
+    change: &ConfigurationChange,
+) -> Result<(), ParameterHazard> {
+    check_hazards(configuration, change)?;
+    let parameters = build_next_parameters(configuration, change).expect("the change is valid");
+    let is_shortened = |active: Parameters| {
+        parameters.day_min_duration_ms < active.day_min_duration_ms
+            || active.check_day_duration().is_ok()
+    };
+    match Parameters::from_map(&configuration.parameters).is_ok_and(is_shortened) {
+        true => parameters.check_day_duration(),
+        false => Ok(()),
+    }
+}
+
+fn changes_day(change: &ConfigurationChange) -> bool {
+    ["day_iterations", "day_min_duration_ms"].iter().any(|it| change.parameters.contains_key(*it))
+}
+
+fn build_next_parameters(
+    configuration: &Configuration,
+    change: &ConfigurationChange,
+) -> Result<Parameters, ChangeError> {
+    let mut parameters = configuration.parameters.clone();
+    parameters.extend(change.parameters.clone());
+    Parameters::from_map(&parameters).map_err(|_| ChangeError::InvalidParameter)
+}
+
 /// If `drop_rejected_bodies` could be unset, a liar could drop bodies for a client that missed that.
 fn is_immutable(configuration: &Configuration, name: &str) -> bool {
     IMMUTABLE_PARAMETER_NAMES.contains(&name)
@@ -150,10 +200,7 @@ fn complete_parameters(
         entry.or_insert(ParameterValue::Integer(count));
     }
     change.parameters.retain(|name, value| configuration.parameters.get(name) != Some(value));
-    let mut parameters = configuration.parameters.clone();
-    parameters.extend(change.parameters.clone());
-    let parameters =
-        Parameters::from_map(&parameters).map_err(|_| ChangeError::InvalidParameter)?;
+    let parameters = build_next_parameters(configuration, change)?;
     check_member_count(member_count, parameters.min_member_count.unwrap_or(1))
 }
 

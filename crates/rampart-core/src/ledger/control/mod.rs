@@ -18,7 +18,9 @@ mod tests;
 mod tracker;
 mod transition;
 
-pub use change::{ChangeError, plan_proposal, verify_descriptors};
+pub use change::{
+    ChangeError, check_hazards, check_vote_hazards, plan_proposal, verify_descriptors,
+};
 pub use dealings::{KeyGeneration, OrderedDealing, SelectedDealings};
 pub use handover::FormerMember;
 pub use observer::{DagSample, MemberObserver, Observations};

@@ -1,10 +1,12 @@
 //! The proposals for which a server votes without its operator (M3).
 
 use super::queue::keeps_no_votes;
-use super::{ControlState, Observations, PROPOSAL_LIFETIME_DAYS, Proposal, plan_proposal};
+use super::{
+    ControlState, Observations, PROPOSAL_LIFETIME_DAYS, Proposal, check_vote_hazards, plan_proposal,
+};
 use rampart_types::{
-    Action, Configuration, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, MemberId, ParameterValue,
-    Record,
+    Action, Configuration, MAX_PROTOCOL_VERSION, MIN_MEMBER_COUNT_NAME, Member, MemberId,
+    ParameterValue, Record,
 };
 use std::collections::BTreeSet;
 
@@ -17,7 +19,9 @@ const ENDORSEMENT_DAYS: u64 = 3;
 pub struct VotePolicy {
     /// The absence after which a member may be removed. 0 disables the rule.
     pub absent_days: u64,
-    /// The share of the members that must announce a version before it is raised. 0 disables the rule.
+    /// The share of the members that must announce a version before it is raised, without those that
+    /// have been absent for a day. 0 disables the rule. Below 100, the members that halt at the
+    /// activation can come on top of `f` liars that have announced it.
     pub version_percent: u64,
     /// The members whose majority this server follows.
     pub followed_members: BTreeSet<MemberId>,
@@ -25,7 +29,7 @@ pub struct VotePolicy {
 
 impl Default for VotePolicy {
     fn default() -> Self {
-        Self { absent_days: 30, version_percent: 90, followed_members: BTreeSet::new() }
+        Self { absent_days: 30, version_percent: 100, followed_members: BTreeSet::new() }
     }
 }
 
@@ -57,7 +61,8 @@ impl VotePolicy {
                 && self.supports_proposal(state, proposal, observations)
                 && !state.may_have_dropped_no_vote(own_id, proposal)
                 && proposal.actions.iter().all(is_permitted)
-                && plan_proposal(configuration, &*proposal.actions).is_ok()
+                && plan_proposal(configuration, &*proposal.actions)
+                    .is_ok_and(|change| check_vote_hazards(configuration, &change).is_ok())
         });
         let mut supported: Vec<_> = supported.collect();
         supported.sort_by_key(|proposal| proposal.progress.queued_at.position);
@@ -78,9 +83,17 @@ impl VotePolicy {
                 if has_lasted(observations.absent_ms.get(id), self.absent_days))
         };
         let is_announced_version = |version| {
-            let member_count = state.get_configuration().members.len() as u64;
-            state.count_members_with_version(version) as u64 * 100
-                >= member_count * self.version_percent
+            let configuration = state.get_configuration();
+            // A member that is absent counts toward `f` already.
+            let is_awaited = |member: &&Member| {
+                !state.has_announced_version(member, version)
+                    && !has_lasted(observations.absent_ms.get(&member.id), 1)
+            };
+            let awaited_count = configuration.members.iter().filter(is_awaited).count();
+            let announced_count = state.count_members_with_version(version);
+            announced_count as u64 * 100
+                >= (announced_count + awaited_count) as u64 * self.version_percent
+                && announced_count >= configuration.get_committee().get_quorum()
         };
         (self.absent_days > 0 && proposal.actions.iter().all(removes_absent_member))
             || matches!(*proposal.actions, [Action::SetProtocolVersion(version)]
@@ -137,8 +150,11 @@ impl ControlState {
     /// Returns the number of members that implement `version`, which is above the active one.
     pub fn count_members_with_version(&self, version: u32) -> usize {
         let members = self.get_configuration().members.iter();
-        let announcements = members.filter_map(|it| self.get_announcement(&it.identity_key));
-        announcements.filter(|it| it.highest_version >= version).count()
+        members.filter(|it| self.has_announced_version(it, version)).count()
+    }
+
+    fn has_announced_version(&self, member: &Member, version: u32) -> bool {
+        self.get_announcement(&member.identity_key).is_some_and(|it| it.highest_version >= version)
     }
 
     /// Returns the number of whole periods of `day_min_duration_ms` in `duration_ms`.

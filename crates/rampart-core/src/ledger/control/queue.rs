@@ -4,7 +4,7 @@ use super::change::ChangeBuilder;
 use super::members::MemberTable;
 use super::{
     ActivatedChange, ChangeError, ControlState, KeyGeneration, LogTime, PendingChange, Progress,
-    Proposal, Stage, plan_proposal, verify_descriptors,
+    Proposal, Stage, check_hazards, plan_proposal, verify_descriptors,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
 use rampart_types::{
@@ -94,9 +94,16 @@ impl ControlState {
             voters.filter_map(|voter| Some(members.find_by_key(&voter.identity_key)?.0)).collect()
         };
         for proposal in state.proposals.values_mut() {
+            let previous_yes_count = proposal.yes_votes.len();
             proposal.yes_votes = translate_votes(proposal.yes_votes, false);
             proposal.no_votes = translate_votes(proposal.no_votes, keeps_no_votes(&change));
-            if proposal.progress.is_passed() && proposal.yes_votes.len() < committee.get_quorum() {
+            // From protocol version 9 on, a vote that has turned to no counts only toward a cancellation.
+            let has_lost_quorum = proposal.yes_votes.len() < committee.get_quorum()
+                && (!is_from_version_9
+                    || proposal.yes_votes.len() < previous_yes_count
+                    || committee.get_quorum()
+                        > previous.configuration.get_committee().get_quorum());
+            if proposal.progress.is_passed() && has_lost_quorum {
                 proposal.progress.stage =
                     if is_from_version_9 { Stage::Reopened } else { Stage::Voting };
             }
@@ -217,7 +224,12 @@ impl ControlState {
         proposal: &Proposal,
         now: LogTime,
     ) -> Result<Option<ConfigurationChange>, ChangeError> {
-        let change = plan_proposal(self.get_configuration(), &*proposal.actions)?;
+        let configuration = self.get_configuration();
+        let change = plan_proposal(configuration, &*proposal.actions)?;
+        // Under protocol version 8, servers instead send no `ready` record for such a change.
+        if configuration.protocol_version >= 9 {
+            check_hazards(configuration, &change).map_err(|_| ChangeError::Hazard)?;
+        }
         let actions: Vec<_> =
             proposal.actions.iter().filter(|it| !self.lacks_announcement(it)).collect();
         if actions.len() == proposal.actions.len() {
@@ -227,7 +239,7 @@ impl ControlState {
         } else if actions.is_empty() {
             Err(ChangeError::NoAnnouncement)
         } else {
-            plan_proposal(self.get_configuration(), actions).map(Some)
+            plan_proposal(configuration, actions).map(Some)
         }
     }
 

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 mod changes;
 mod dealings;
 mod floods;
+mod hazards;
 mod orders;
 mod policies;
 mod seals;

@@ -1,10 +1,11 @@
 //! Counts `ready` records, and derives what depends on the activated changes (M7, M10).
 
-use super::{ControlState, LogTime};
+use super::{ControlState, LogTime, check_hazards};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::{
     CertifiedState, ConfigurationChange, ControlSummary, Day, Digest, IdentityKey,
-    MAX_PROTOCOL_VERSION, ParameterValue, Parameters, Position, Record, Transition,
+    MAX_PROTOCOL_VERSION, ParameterHazard, ParameterValue, Parameters, Position, Record,
+    Transition,
 };
 
 /// A change that has taken effect.
@@ -111,13 +112,25 @@ impl ControlState {
             .contains(&certified.resume_state.control)
     }
 
-    /// Returns the `ready` record of the member with `key`, if this release can run the result of
-    /// the pending change, that keeps the coin, and the record is not counted yet.
+    /// Returns why this server sends no `ready` record for the pending change, if that has a hazard.
+    pub fn find_pending_hazard(&self) -> Option<ParameterHazard> {
+        check_hazards(self.get_configuration(), &self.pending_change.as_ref()?.change).err()
+    }
+
+    /// Returns whether a change is pending whose result this release can run, and that has no hazard.
+    pub fn accepts_pending_change(&self) -> bool {
+        (self.pending_change.as_ref())
+            .is_some_and(|it| it.change.protocol_version <= MAX_PROTOCOL_VERSION)
+            && self.find_pending_hazard().is_none()
+    }
+
+    /// Returns the `ready` record of the member with `key`, if this server accepts the pending
+    /// change, that keeps the coin, and the record is not counted yet.
     pub fn find_missing_ready_record(&self, key: &IdentityKey) -> Option<Record> {
         let (pending, (index, _)) = (self.pending_change.as_ref()?, self.members.find_by_key(key)?);
         let is_missing = !pending.ready_members.contains(index)
-            && pending.change.protocol_version <= MAX_PROTOCOL_VERSION
-            && pending.key_generation.is_none();
+            && pending.key_generation.is_none()
+            && self.accepts_pending_change();
         is_missing.then_some(Record::Ready { change_id: pending.id })
     }
 

@@ -463,7 +463,7 @@ impl Membership {
                 .min(Duration::from_millis(state.build_parameters().day_min_duration_ms / 2));
             if !lacks_event
                 && !pending.ready_members.contains(coin.participant.own_index)
-                && pending.change.protocol_version <= MAX_PROTOCOL_VERSION
+                && state.accepts_pending_change()
                 && coin.is_ready(situation.connected_peers, max_wait, effects.now)
             {
                 records.push((

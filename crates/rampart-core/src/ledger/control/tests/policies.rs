@@ -202,3 +202,40 @@ fn policy_never_overrides_a_no_vote_after_a_key_rotation() {
         assert_eq!(no_votes.contains(ServerIndex(2)), version == 9);
     }
 }
+
+#[test]
+fn a_version_gets_a_vote_only_once_no_running_member_would_halt() {
+    let mut log = TestLog::new(20);
+    let mut voter = TestVoter::new(&log, 1, VotePolicy::default());
+    let id = log.propose(0, [Action::SetProtocolVersion(MAX_PROTOCOL_VERSION)]);
+    for member_id in log.founders.clone().into_iter().take(19) {
+        let highest_version = MAX_PROTOCOL_VERSION;
+        let announcement = Announcement { member_id, address: None, highest_version };
+        log.append_body(member_id.0, &encode(&Record::Announce(announcement)));
+    }
+    // Six of these announcements may be those of liars that fall silent after the activation.
+    voter.run_hours(&log, 48, &[], true);
+    assert!(!voter.supports_proposal(&log, id));
+    voter.run_hours(&log, 23, &[19], true);
+    assert!(!voter.supports_proposal(&log, id));
+    voter.run_hours(&log, 1, &[19], true);
+    assert!(voter.supports_proposal(&log, id));
+    voter.run_hours(&log, 1, &[], true);
+    voter.policy.version_percent = 90;
+    assert!(voter.supports_proposal(&log, id));
+}
+
+#[test]
+fn policy_follows_no_majority_to_a_day_that_never_ends_or_is_too_short() {
+    let mut log = TestLog::new(20);
+    let followed_members = [log.founders[0]].into();
+    let mut voter = TestVoter::new(&log, 9, VotePolicy { followed_members, ..Default::default() });
+    for (iterations, duration_ms, expected) in
+        [(MAX_JSON_INTEGER, 86_400_000, false), (10, 100, false), (10, 1000, true)]
+    {
+        let parameters = [("day_iterations", iterations), ("day_min_duration_ms", duration_ms)];
+        let id = log.propose(0, parameters.map(|(name, value)| set_parameter(name, value)));
+        voter.run_hours(&log, 4 * 24, &[], true);
+        assert_eq!(voter.supports_proposal(&log, id), expected, "{parameters:?}");
+    }
+}
