@@ -1,4 +1,4 @@
-import { createWithheldError, StubSenders } from "./bodies.js";
+import { classifyBody, createWithheldError, StubSenders } from "./bodies.js";
 import { defineHex, parseObject, U32, U64 } from "./codec.js";
 import { DeliveredLog } from "./continuity.js";
 import { ApiError, describeValue, hasReason, requireCondition } from "./errors.js";
@@ -8,6 +8,7 @@ import { FeedReader } from "./feed.js";
 import { CERTIFICATE, EVIDENCE_OUTCOME } from "./formats.js";
 import type { Certificate, DayEndEntry, Entry, EventEntry, EvidenceOutcome, Receipt, SignedEvent } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
+import { decodeOrder } from "./orders.js";
 import { HEDGE_DELAY_MS } from "./policy.js";
 import { PositionTracker } from "./position.js";
 import { type AccountStatus, findValue, type ServerStatus } from "./reads.js";
@@ -210,7 +211,7 @@ export class Client {
 
   /**
    * Returns the first `limit` verified entries that match `query`, or all up to its end. While fewer than `f + 1` servers answer the filter, it reads all entries.
-   * Throws a `RollbackError` if the log of `query.cursor` was rolled back.
+   * Throws a `RollbackError` if the log of `query.cursor` was rolled back. An `ApiError` after the first page, such as `history_pruned`, has the `matches` so far.
    */
   fetchEntries(query: EntryQuery): Promise<Matches> {
     return new MatchReader(this.federation, this.servers, this.positionTracker).fetchEntries(query);
@@ -259,7 +260,8 @@ export class Client {
     const [{ positionTracker }, stubSenders] = [this, new StubSenders(this.federation, this.servers.urls.length)];
     const requestTime = positionTracker.startConfirmation();
     let withheldError: Error | undefined;
-    const result = await this.findValue(async (url, signal) => {
+    let unprovenResult: { state: string | undefined; receipt: Receipt<E> } | undefined;
+    const requestReceipt = async (url: string, signal: AbortSignal) => {
       const { state, json } = await request(url, signal);
       const receipt = await positionTracker.verifyReceipt(url, json, signal);
       const { entry, certificate } = receipt;
@@ -267,8 +269,18 @@ export class Client {
       runSteps(positionTracker.recordCertificate(certificate));
       await positionTracker.updateBodyPolicy(url, [entry], signal);
       if (stubSenders.findUnconfirmedStub(url, [entry])) throw (withheldError = createWithheldError(entry));
-      return { state, receipt: { ...receipt, entry } };
+      const result = { state, receipt: { ...receipt, entry } };
+      // Offline, only the receipt's own order shows that the body is erased.
+      const lacksOrder = classifyBody(this.federation, entry) === "erased" && (receipt.order && decodeOrder(receipt.order.entry)?.stage) !== "enacted";
+      if (lacksOrder) unprovenResult ??= result;
+      requireCondition(!lacksOrder, "order", "the receipt lacks its order");
+      return result;
+    };
+    const provenResult = await this.findValue(requestReceipt).catch((error: unknown) => {
+      if (!unprovenResult || hasReason(error, "conflict")) throw error;
     });
+    // The server that has sent it may have pruned the order.
+    const result = provenResult ?? unprovenResult;
     // The stub has proven that the event is saved.
     if (!result && withheldError) throw withheldError;
     if (!result) return undefined;

@@ -56,7 +56,7 @@ export class Collector {
     private readonly servers: ServerList,
     private readonly positionTracker: PositionTracker,
     private readonly query: EntryQuery,
-    log: DeliveredLog | undefined,
+    private readonly log: DeliveredLog | undefined,
     private readonly hints: PageHints,
   ) {
     this.requester = new MatchRequester(federation, servers, positionTracker, log);
@@ -80,10 +80,18 @@ export class Collector {
     const { signal } = this.controller;
     let lastHedgeTime = this.startTime;
     let endTime: number | undefined;
+    let isExtended = false;
     this.addFirstRequests();
     while (this.openRequests.size > 0) {
       const timer = sleepFor((endTime ?? lastHedgeTime + this.computeHedgeDelay()) - performance.now(), signal);
       const outcome = await Promise.race([...this.openRequests.values(), timer]);
+      const lastStartTime = Math.max(...[...this.openRequests.keys()].map(({ startTime }) => startTime));
+      if (!outcome && this.page && endTime === undefined && !isExtended && performance.now() - lastStartTime < HEDGE_DELAY_MS / 2) {
+        // A short page that arrives just before the hedge must not end the request that replaces it.
+        [isExtended, lastHedgeTime] = [true, lastStartTime];
+        this.addWitnessRequests(Math.max(1, this.federation.maxFaultyCount));
+        continue;
+      }
       if (!outcome) {
         for (const request of this.openRequests.keys()) this.overdueRequests.add(request);
         if (this.page) return;
@@ -217,8 +225,14 @@ export class Collector {
       this.replies.push(result);
       this.positionTracker.recordReply(request.url);
     }
-    this.replies = this.replies.filter(({ certificate }) => this.positionTracker.isAcceptable(certificate));
+    this.replies = this.replies.filter((reply) => this.isAcceptable(reply));
     return (this.page = combineReplies(this.federation, this.query, this.replies, this.countWeakQuorum(), this.knownPosition));
+  }
+
+  /** Returns false for a reply of retired keys or an earlier epoch, and for one that has evaded the check of the cursor. */
+  private isAcceptable({ kind, certificate }: MatchReply): boolean {
+    const isUnchecked = kind !== "positions" && this.log?.mayConcealRollback(certificate?.checkpoint.log_size ?? 0, this.positionTracker.getKnownEpoch());
+    return !isUnchecked && this.positionTracker.isAcceptable(certificate);
   }
 
   /** Returns the state of a reply whose server may have missed a resume. */
@@ -228,7 +242,7 @@ export class Collector {
 
   /** Returns whether no poll since has outdated a reply of `page`, or raised `f`. */
   isStillValid(page: CoveredPage): boolean {
-    return page.witnessCount === this.countWeakQuorum() && this.replies.every(({ certificate }) => this.positionTracker.isAcceptable(certificate));
+    return page.witnessCount === this.countWeakQuorum() && this.replies.every((reply) => this.isAcceptable(reply));
   }
 
   private findStub(): Entry | undefined {

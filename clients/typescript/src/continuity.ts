@@ -84,6 +84,11 @@ export class DeliveredLog {
     return isConflict ? this.createRollbackError(this.cursor, certificate) : undefined;
   }
 
+  /** Returns whether a resume up to `knownEpoch` may have voided this log, and a log of `logSize` is too short to tell. */
+  mayConcealRollback(logSize: number, knownEpoch: number): boolean {
+    return this.cursor !== undefined && this.cursor.epoch < knownEpoch && logSize < this.cursor.position;
+  }
+
   /** Returns an error if this log has the transition at `position`, which the later epoch of `certificate` lacks. */
   findVoidTransition({ position, certificate }: { position: number; certificate: Certificate }): RollbackError | undefined {
     const { cursor } = this;

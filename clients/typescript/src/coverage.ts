@@ -6,8 +6,8 @@ import type { Federation } from "./federation.js";
 import type { Certificate, Checkpoint, Entry } from "./formats.js";
 import type { EntryQuery, Matches } from "./search.js";
 
-/** A page that advances by fewer positions, while some server offers more, is worth another request. */
-const MIN_ADVANCE = 1000;
+/** A page that advances by fewer positions, while some server offers more, is worth another request. A scan can reach as many. */
+const MIN_ADVANCE = 10_000;
 
 /** The entries that match the filter; only their positions, which the server does not prove; or every entry, whatever the filter. */
 export type RequestKind = "matches" | "positions" | "scan";
@@ -25,6 +25,9 @@ export interface MatchReply extends Matches {
   certificate: Certificate | null;
   /** Whether its entries have reached the request's `max_bytes`. */
   isFull: boolean;
+  /** The `max_bytes` and the duration of its request. */
+  maxBytes: number;
+  durationMs: number;
 }
 
 /** The part of the replies that needs no trust in any one server. `isComplete` only means that a reply has ended the query at `next`. */
@@ -39,6 +42,8 @@ export interface CoveredPage extends Matches {
   hasCurrentReply: boolean;
   /** A reply with entries for all of it. */
   source: MatchReply;
+  /** The servers that have examined under half as many positions as another, without filling their pages. */
+  shortUrls: string[];
   /** The longest log of the replies with entries. */
   lastCheckpoint?: Checkpoint;
 }
@@ -75,11 +80,11 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
   const measureDistance = (position: number) => Math.abs(position - from);
   // Only a reply with entries is checked against the cursor, so no page exceeds them.
   const entryReplies = replies.filter(({ kind }) => kind !== "positions").sort((left, right) => countPositions(right) - countPositions(left));
-  const [source] = entryReplies;
-  if (!source) return undefined;
+  const [longestReply] = entryReplies;
+  if (!longestReply) return undefined;
   const witnessedCount = selectWitnessedCount(replies, createProvenCounter(replies), witnessCount);
   const scannedCount = Math.max(-1, ...replies.filter(({ kind }) => kind === "scan").map(countPositions));
-  let count = Math.min(Math.max(witnessedCount, scannedCount), countPositions(source));
+  let count = Math.min(Math.max(witnessedCount, scannedCount), countPositions(longestReply));
   if (count < 0) return undefined;
 
   // For each distance from `from`: the entry, with its body if any reply has it, and its senders.
@@ -105,16 +110,18 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
   const isKnownEnd = isComplete && (isPastLastPosition(query, next) || next > knownPosition);
   const maxCount = Math.max(...replies.map(countPositions));
   if (count === 0 && !(isKnownEnd && maxCount === 0)) return undefined;
+  const fullReply = entryReplies.find((reply) => reply.isFull && countPositions(reply) === count);
   return {
     entries,
     next,
     isComplete,
-    isSufficient: isKnownEnd || entries.length === query.limit || (source.isFull && count === countPositions(source)) || count >= Math.min(maxCount, MIN_ADVANCE),
+    isSufficient: isKnownEnd || entries.length === query.limit || fullReply !== undefined || count >= Math.min(maxCount, MIN_ADVANCE),
     positionCount: count,
     witnessCount,
     isScanned: scannedCount > witnessedCount,
     hasCurrentReply: replies.some(({ state }) => state === "current"),
-    source,
+    source: fullReply ?? longestReply,
+    shortUrls: replies.filter((reply) => reply.kind !== "scan" && !reply.isFull && 2 * countPositions(reply) < maxCount).map(({ url }) => url),
     lastCheckpoint: entryReplies.flatMap(({ certificate }) => certificate?.checkpoint ?? []).sort((left, right) => right.log_size - left.log_size)[0],
   };
 }

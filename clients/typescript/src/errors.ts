@@ -1,4 +1,5 @@
 import type { Certificate } from "./formats.js";
+import type { Matches } from "./search.js";
 
 /** The check that failed. `docs/formats.md` defines each. */
 export type VerificationReason =
@@ -43,6 +44,8 @@ export class RetiredSignersError extends Error {}
 /** A server's error reply, or a reply outside the API's format, as from a proxy. */
 export class ApiError extends Error {
   override readonly name = "ApiError";
+  /** What `fetchEntries` had read before this error, such as the matches in the history that the servers have not pruned. */
+  declare matches?: Matches;
 
   constructor(
     readonly status: number,

@@ -208,6 +208,11 @@ export class Federation {
     return checkpoint.committee_digest === this.selectSigners({ checkpoint }).committeeDigest;
   }
 
+  /** Returns whether some configuration of the chain has the `committee_digest` `digest`. */
+  hasCommittee(digest: string): boolean {
+    return this.findConfiguration().committeeDigest === digest || this.transitions.some(({ certificate }) => certificate.checkpoint.committee_digest === digest);
+  }
+
   /** Throws unless `certificate` names the members that must sign it. */
   checkCommittee(certificate: Certificate, { committeeDigest: expected } = this.selectSigners(certificate)): void {
     this.checkConflict();

@@ -1,11 +1,11 @@
 // Reads pages by the policy of docs/clients.md. A server whose page is mostly new is asked again at once. After each hedge
 // delay without such a page that is full, further servers are asked in turn, up to `f + 1` at a time. If they only divide a slow link,
-// one of them continues, with a hedge delay that fits the link.
+// one of them continues, with a hedge delay that fits the link. A server whose pages are slow but not overdue races another from time to time.
 
 import { createWithheldError, listWithheldStubs, StubSenders } from "./bodies.js";
 import { ByteReader } from "./codec.js";
 import { type DeliveredLog, isEpochStart } from "./continuity.js";
-import { ApiError, hasReason } from "./errors.js";
+import { ApiError, hasReason, RetiredSignersError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { type Certificate, type Entry, PAGE_HEADER } from "./formats.js";
 import { MAX_JSON_BYTES, type Reply } from "./http.js";
@@ -33,7 +33,7 @@ interface PageRequest {
   receivedBytes: number;
   /** Whether the server's chain has been fetched for the stubs of this page. */
   hasUpdatedPolicy?: boolean;
-  result?: { reply: Reply } | { error: unknown };
+  result?: { reply: Reply; endTime: number } | { error: unknown };
 }
 
 /** The feed's state for one server. */
@@ -113,9 +113,7 @@ export class FeedReader {
     if (overdueTime !== undefined) return (this.hedgeTime = overdueTime);
     const maxOpenCount = this.hedgeTime === undefined ? 1 : Math.min(slots.length, Math.max(2, this.federation.maxFaultyCount + 1));
     let openCount = slots.filter(({ request }) => request).length;
-    for (let visitCount = 0; visitCount < slots.length && openCount < maxOpenCount; visitCount++) {
-      const slot = slots[this.nextSlotIndex++ % slots.length]!;
-      if (slot.request || now < slot.retryTime) continue;
+    for (let slot; openCount < maxOpenCount && (slot = this.selectIdleSlot(now)); ) {
       const isHedge = openCount++ > 0;
       const maxBytes = Math.max(slot.pageBytes, Math.ceil(INITIAL_TRANSFER_BYTES / (isHedge ? maxOpenCount : 1)));
       // The certificate of one entry shows whether the other servers withhold more.
@@ -124,19 +122,30 @@ export class FeedReader {
     return (this.hedgeTime = now + HEDGE_DELAY_MS);
   }
 
-  /** Precedes each hedge. Once the link is measured, it cancels all arriving pages but the most complete one, and returns the time at which that is overdue. */
+  /** Returns the next server in turn that has neither a request nor a backoff. */
+  private selectIdleSlot(now: number): ServerSlot | undefined {
+    for (let visitCount = 0; visitCount < this.slots.length; visitCount++) {
+      const slot = this.slots[this.nextSlotIndex++ % this.slots.length]!;
+      if (!slot.request && now >= slot.retryTime) return slot;
+    }
+    return undefined;
+  }
+
+  /** Precedes each hedge. Once the link is measured, it cancels all requests but that of the most complete page, and returns the time at which that is overdue. */
   private measureLink(now: number): number | undefined {
     // A hedge is late after a slow consumer.
     const isPunctual = now - (this.hedgeTime ?? -Infinity) < HEDGE_DELAY_MS;
     if (!isPunctual || !this.hasBacklog() || this.slots.length === 1) return void this.linkMeter.cancelMeasurement();
     if (!this.linkMeter.recordHedge(now)) return undefined;
     const computeFraction = ({ request }: ServerSlot) => (request ? request.receivedBytes / request.maxBytes : 0);
-    const [keptSlot, ...otherSlots] = this.slots.filter((slot) => computeFraction(slot) > 0).sort((left, right) => computeFraction(right) - computeFraction(left));
+    const [keptSlot, ...otherSlots] = this.slots.filter(({ request }) => request).sort((left, right) => computeFraction(right) - computeFraction(left));
+    if (!keptSlot || computeFraction(keptSlot) === 0) return undefined;
+    // A page without a byte so far can be queued behind the others.
     for (const slot of otherSlots) {
       slot.request!.controller.abort();
       slot.request = undefined;
     }
-    return keptSlot && now + this.linkMeter.computeHedgeDelay(now, keptSlot.request!.maxBytes);
+    return now + this.linkMeter.computeHedgeDelay(now, keptSlot.request!.maxBytes);
   }
 
   private hasBacklog(): boolean {
@@ -170,7 +179,7 @@ export class FeedReader {
     slot.request = request;
     request.result = undefined;
     void pendingReply
-      .then((reply) => (request.result = { reply }), (error: unknown) => (request.result = { error }))
+      .then((reply) => (request.result = { reply, endTime: performance.now() }), (error: unknown) => (request.result = { error }))
       .then(() => this.wakeController.abort());
   }
 
@@ -225,6 +234,8 @@ export class FeedReader {
     const [now, nextBytes] = [performance.now(), Math.max(INITIAL_TRANSFER_BYTES, slot.pageBytes)];
     this.hedgeTime = isFull ? now + this.linkMeter.computeHedgeDelay(now, nextBytes) : Math.min(previousHedgeTime, now + HEDGE_DELAY_MS);
     this.requestPage(slot, nextBytes);
+    const rivalSlot = isFull && this.hasBacklog() && this.linkMeter.recordFullPage(result.endTime - startTime) && this.selectIdleSlot(now);
+    if (rivalSlot) this.requestPage(rivalSlot, nextBytes);
     return entries;
   }
 
@@ -247,6 +258,8 @@ export class FeedReader {
   private recordFailure(slot: ServerSlot, error: Error): undefined {
     if (this.controller.signal.aborted) return;
     if (hasReason(error, "conflict")) throw this.positionTracker.findRollback(this.log) ?? error;
+    // Only a new poll withdraws a claim of later signers.
+    if (error instanceof RetiredSignersError) this.positionTracker.startConfirmation();
     // Each forged certificate costs a pairing check.
     const delayMs = hasReason(error, "certificate_signature") ? INACTIVITY_TIMEOUT_MS : computeRetryDelay(error, ++slot.consecutiveFailureCount);
     [slot.retryTime, slot.pageBytes] = [performance.now() + delayMs, 0];

@@ -100,18 +100,23 @@ export class MatchRequester {
     const hasEntries = request.kind !== "positions" || header.entries_length > 0;
     const entries = hasEntries ? await timeSlicer.runSteps(verifyEntries(federation, header, reader), signal) : [];
     await positionTracker.updateBodyPolicy(url, entries, signal);
-    // Without entries, only a newer certificate costs a pairing check. That of an honest witness is valid anyway.
+    // Without entries, only a newer or longer log costs a pairing check. That of an honest witness is valid anyway.
     if (certificate) await timeSlicer.runSteps(positionTracker.recordCertificate(certificate), signal);
+    const isLonger = certificate && certificate.checkpoint.log_size > positionTracker.getKnownPosition();
+    if (isLonger && !hasEntries) await timeSlicer.runSteps(federation.verifyCertificateInSteps(certificate), signal);
     // Within one epoch and committee, a server's log only grows.
     const isSameLog = ({ checkpoint }: Certificate) => cursorCheckpoint?.committee_digest === checkpoint.committee_digest && getEpoch(cursorCheckpoint) === getEpoch(checkpoint);
     if (hasEntries && certificate && log && !isSameLog(certificate)) await this.checkCursor(url, log, certificate, signal);
     const logSize = certificate?.checkpoint.log_size ?? 0;
     // The newest entries of any other server may be old.
     if (!isCurrent && (from === undefined ? order === "desc" : from > logSize)) throw new ApiError(503, "unavailable", `${url} is not in state current`);
-    const [matches, firstPosition] = [checkMatches(query, entries, header.next, logSize, isCurrent), from ?? (order === "desc" ? logSize : 1)];
+    const firstPosition = from ?? (order === "desc" ? logSize : 1);
+    // A server that has yet to reach a certified position is asked again.
+    const isLagging = firstPosition > logSize && firstPosition <= positionTracker.getKnownPosition() && order === "desc" && header.next === firstPosition && header.positions.length === 0;
+    const matches = isLagging ? { entries: [], next: firstPosition, isComplete: false } : checkMatches(query, entries, header.next, logSize, isCurrent);
     const replyKind = hasEntries ? (hasFilter(query) ? "matches" : "scan") : "positions";
     requireCondition(replyKind !== "scan" || entries.length === Math.abs(matches.next - firstPosition), "position", "the page omits an entry");
-    return { ...matches, url, kind: replyKind, state, from: firstPosition, positions: header.positions, certificate, isFull: header.entries_length >= maxBytes };
+    return { ...matches, url, kind: replyKind, state, from: firstPosition, positions: header.positions, certificate, isFull: header.entries_length >= maxBytes, maxBytes, durationMs: performance.now() - request.startTime };
   }
 
   /** Throws unless the log of a server, which has the verified `certificate`, lags or extends `log`. */

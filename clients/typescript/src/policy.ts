@@ -16,6 +16,8 @@ export const ATTEMPT_TIMEOUT_MS = 5000;
 export const POLL_TIMEOUT_MS = 3000;
 /** The time by which a poll may precede a request whose reply it confirms. A resume takes longer, because it stops and starts a quorum. */
 export const MAX_POLL_AGE_MS = 500;
+/** The wait for another server's chain, in multiples of the time that this server's checkpoint took. A liar's download so delays a fast link little. */
+export const CHAIN_WAIT_FACTOR = 4;
 /** The first delay of a backoff. */
 export const RETRY_DELAY_MS = 250;
 /** The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission. */

@@ -3,12 +3,13 @@
 import { isRejected, listUnexplainedStubs, listWithheldStubs } from "./bodies.js";
 import { hashBytes } from "./bytes.js";
 import { ChainFollower } from "./chain.js";
+import { SignerClaims } from "./claims.js";
 import { type DeliveredLog, formatCursor, getEpoch, requireEpoch } from "./continuity.js";
 import { ApiError, hasReason, RetiredSignersError, type RollbackError, VerificationError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Checkpoint, type Entry, type Receipt } from "./formats.js";
 import { parseReply } from "./http.js";
-import { ATTEMPT_TIMEOUT_MS, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, MAX_POLL_AGE_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
+import { ATTEMPT_TIMEOUT_MS, CHAIN_WAIT_FACTOR, computeRetryDelay, HEDGE_DELAY_MS, INACTIVITY_TIMEOUT_MS, MAX_POLL_AGE_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
@@ -36,8 +37,12 @@ export class PositionTracker {
   /** The start of the latest poll that has ended. */
   private pollTime = -Infinity;
   private readonly chainFollower: ChainFollower;
+  private readonly signerClaims: SignerClaims;
   private sharedEpochPoll?: Promise<void>;
+  private chainDownload?: Promise<void>;
   private query?: Promise<number>;
+  /** The certificates whose positions a poll has left unverified, by their servers' URLs. */
+  private readonly polledCertificates = new Map<string, Certificate>();
   private readonly unresponsiveDeadlines = new Map<string, number>();
   /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
   private readonly failingUrls = new Set<string>();
@@ -47,6 +52,7 @@ export class PositionTracker {
     private readonly servers: ServerList,
   ) {
     this.chainFollower = new ChainFollower(federation, servers);
+    this.signerClaims = new SignerClaims(federation);
   }
 
   /** A transition that has arrived since the verification can show that retired keys have signed it. */
@@ -93,13 +99,14 @@ export class PositionTracker {
     this.checkEpoch(certificate);
   }
 
-  /** Throws if the keys of `certificate` are retired, or if a later epoch is known, which may have voided its entries. */
+  /** Throws if the keys of `certificate` are or may be retired, or if a later epoch is known, which may have voided its entries. */
   checkEpoch(certificate: Certificate): void {
     const [{ federation }, { checkpoint }] = [this, certificate];
     federation.checkConflict();
     // Retired keys can also sign another handover, so it counts only until the log grows.
     const isCurrent = federation.isCurrentCheckpoint(checkpoint) && (federation.hasPresentSigners(checkpoint) || checkpoint.log_root === this.checkpoint.log_root);
     if (!isCurrent) throw new RetiredSignersError("the server's certificate is signed by retired members or keys");
+    if (this.signerClaims.hasCredibleClaims()) throw new RetiredSignersError("other servers name later members or keys, whose chain has yet to arrive");
     requireEpoch(checkpoint, this.getKnownEpoch());
   }
 
@@ -130,6 +137,16 @@ export class PositionTracker {
     return this.checkpoint.log_size;
   }
 
+  /** Returns the known position, including that of the polls so far. Receipts do not need it, so a poll leaves its pairing check to this call. */
+  async verifyPolledPosition(): Promise<number> {
+    const replies = [...this.polledCertificates].sort(([, left], [, right]) => right.checkpoint.log_size - left.checkpoint.log_size);
+    for (const [url, certificate] of replies) {
+      if (certificate.checkpoint.log_size > this.getKnownPosition()) await timeSlicer.runSteps(this.recordCertificate(certificate)).catch(() => undefined);
+      if (this.polledCertificates.get(url) === certificate) this.polledCertificates.delete(url);
+    }
+    return this.getKnownPosition();
+  }
+
   /** Throws unless the signers of `certificate` are known, or are in the chain of configurations of its server. */
   async checkCommittee(url: string, certificate: Certificate, signal: AbortSignal): Promise<void> {
     const { federation } = this;
@@ -142,6 +159,7 @@ export class PositionTracker {
     // Only the whole chain reveals a conflict with a known transition.
     if (needsChain() && knownNumber > 0) downloadError = await downloadChain(0);
     if (needsChain() && downloadError && isTransient(downloadError)) throw downloadError;
+    if (needsChain() && !signal.aborted) this.signerClaims.refuteClaim(url, certificate.checkpoint);
     // This check names the usual cause, which is a wrong genesis.
     federation.checkCommittee(certificate);
   }
@@ -149,7 +167,26 @@ export class PositionTracker {
   /** Returns a server's unverified certificate, and removes the transitions that it voids. */
   private async fetchServerCheckpoint(url: string, signal: AbortSignal): ReturnType<typeof fetchCheckpoint> {
     const reply = await fetchCheckpoint(this.servers, url, signal);
+    this.signerClaims.recordReply(url, reply.certificate.checkpoint, reply.isCurrent);
     await this.chainFollower.recordServerCertificate(url, reply.certificate);
+    return reply;
+  }
+
+  /** Returns a server's unverified certificate, whose signers are known. All servers of a poll would send the same chain, so one download goes first. */
+  private async pollCheckpoint(url: string, signal: AbortSignal): ReturnType<typeof fetchCheckpoint> {
+    const startTime = performance.now();
+    const reply = await this.fetchServerCheckpoint(url, signal);
+    const needsChain = () => !this.federation.hasCommittee(reply.certificate.checkpoint.committee_digest);
+    // Without credible claims, a wait could let the poll confirm retired signers.
+    if (needsChain() && this.chainDownload && this.signerClaims.hasCredibleClaims()) {
+      const controller = new AbortController();
+      await Promise.race([this.chainDownload, sleepFor(CHAIN_WAIT_FACTOR * (performance.now() - startTime), AbortSignal.any([signal, controller.signal]))]);
+      controller.abort(null);
+    }
+    const isFirstDownload = needsChain() && !this.chainDownload;
+    const check = this.checkCommittee(url, reply.certificate, signal);
+    if (isFirstDownload) this.chainDownload = check.catch(() => undefined).finally(() => (this.chainDownload = undefined));
+    await check;
     return reply;
   }
 
@@ -218,9 +255,9 @@ export class PositionTracker {
     const isFirstPoll = !this.hasPolled;
     const countCurrentServers = () => [...currentCertificates.values()].filter((certificate) => this.isAcceptable(certificate)).length;
     const askServer = async (url: string, signal: AbortSignal) => {
-      const { certificate, isCurrent } = await this.fetchServerCheckpoint(url, signal);
-      await this.checkCommittee(url, certificate, signal);
+      const { certificate, isCurrent } = await this.pollCheckpoint(url, signal);
       await (needsPosition ? timeSlicer.runSteps(this.recordCertificate(certificate), callerSignal, { isUrgent: true }) : this.recordEpoch(certificate, callerSignal));
+      if (!needsPosition) this.polledCertificates.set(url, certificate);
       if (isCurrent) currentCertificates.set(url, certificate);
     };
     await this.askAllServers(askServer, () => !isFirstPoll && countCurrentServers() > this.federation.maxFaultyCount, callerSignal);
@@ -366,9 +403,8 @@ export class PositionTracker {
   /** Records the checkpoint of one server, also in `certificates`, and returns whether the server is `current`. */
   private async readPosition(url: string, signal: AbortSignal, certificates: Map<string, Certificate>): Promise<boolean> {
     try {
-      const { certificate, isCurrent } = await this.fetchServerCheckpoint(url, signal);
+      const { certificate, isCurrent } = await this.pollCheckpoint(url, signal);
       certificates.set(url, certificate);
-      await this.checkCommittee(url, certificate, signal);
       await timeSlicer.runSteps(this.recordCertificate(certificate));
       return isCurrent;
     } catch (error) {

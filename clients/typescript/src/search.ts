@@ -4,7 +4,7 @@ import { defineHex } from "./codec.js";
 import { Collector, INITIAL_PAGE_BYTES, type PageHints } from "./collector.js";
 import { DeliveredLog, formatCursor, getEpoch } from "./continuity.js";
 import { type CoveredPage, isPastLastPosition } from "./coverage.js";
-import { describeValue } from "./errors.js";
+import { ApiError, describeValue } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { MAX_PAGE_BYTES } from "./feed.js";
 import type { Entry, Verdict } from "./formats.js";
@@ -59,27 +59,40 @@ export class MatchReader {
     if (!Number.isSafeInteger(limit) || limit < 1) throw new RangeError(`limit is ${describeValue(limit)}; expected a positive integer`);
     if (account !== undefined) defineHex(32).parse(account, "account");
     let [query, entries]: [EntryQuery, Entry[]] = [{ ...firstQuery, limit }, []];
+    // All servers must examine the same positions.
+    if (query.order === "desc" && query.from === undefined && this.servers.urls.length > 1) {
+      const cursorPosition = query.cursor === undefined ? 0 : new DeliveredLog(this.federation, String(query.cursor)).yieldedPosition;
+      const position = await this.positionTracker.fetchPosition();
+      if (position === 0 && cursorPosition === 0) return { entries, next: 0, isComplete: true, cursor: query.cursor };
+      // After a rollback to an empty log, any request reveals that the cursor is void.
+      query.from = Math.max(1, position);
+    }
     let hints: PageHints = { isContinuation: false, pageBytes: INITIAL_PAGE_BYTES, isScanned: false };
     for (let rotationTime: number | undefined, endPosition = Infinity; ; ) {
-      const startTime = performance.now();
-      const page = await this.fetchPage(query, hints);
+      const page = await this.fetchPage(query, hints).catch((error: unknown) => {
+        if (error instanceof ApiError && hints.isContinuation) error.matches = { entries, next: query.from!, isComplete: false, cursor: query.cursor };
+        throw error;
+      });
       const [{ next, source, lastCheckpoint }, now] = [page, performance.now()];
       // A lagging server's checkpoint would move the cursor back.
       const isNewCursor = lastCheckpoint && (query.cursor === undefined || lastCheckpoint.log_size >= new DeliveredLog(this.federation, String(query.cursor)).yieldedPosition);
       const cursor = isNewCursor ? formatCursor(this.federation, { position: lastCheckpoint.log_size, epoch: getEpoch(lastCheckpoint), logRoot: lastCheckpoint.log_root }) : query.cursor;
       entries = entries.concat(page.entries);
       // The log may grow faster than a scan, or than `f + 1` servers agree on its end.
-      if (page.hasCurrentReply && query.order !== "desc") endPosition = Math.min(endPosition, this.positionTracker.getKnownPosition());
+      if (page.hasCurrentReply && query.order !== "desc" && endPosition === Infinity) endPosition = await this.positionTracker.verifyPolledPosition();
       const isComplete = next > endPosition || (page.isComplete && isPastLastPosition(query, next));
       this.servers.promoteServer(source.url);
+      page.shortUrls.forEach((url) => this.servers.demoteServer(url));
       if (isComplete || entries.length >= limit) return { entries, next, isComplete, cursor };
       // A liar's short pages arrive before any hedge, so the servers take turns.
       if (now >= (rotationTime ??= now + POLL_TIMEOUT_MS)) {
         this.servers.demoteServer(source.url);
         rotationTime = undefined;
       }
-      const growthFactor = now - startTime < HEDGE_DELAY_MS / 2 ? 2 : 1;
-      const pageBytes = now - startTime < HEDGE_DELAY_MS ? Math.min(MAX_PAGE_BYTES, growthFactor * hints.pageBytes) : INITIAL_PAGE_BYTES;
+      // The wait for other servers says nothing about the link.
+      const growthFactor = source.durationMs < HEDGE_DELAY_MS / 2 ? 2 : 1;
+      const isTimely = source.durationMs < HEDGE_DELAY_MS && source.maxBytes === hints.pageBytes;
+      const pageBytes = isTimely ? Math.min(MAX_PAGE_BYTES, growthFactor * hints.pageBytes) : INITIAL_PAGE_BYTES;
       const cursorSource = isNewCursor && source.certificate?.checkpoint.log_root === lastCheckpoint.log_root ? { url: source.url, checkpoint: lastCheckpoint } : undefined;
       hints = { isContinuation: true, pageBytes, isScanned: page.isScanned, cursorSource };
       query = { ...query, from: next, cursor, limit: limit - entries.length, isWaiting: false };
@@ -89,13 +102,11 @@ export class MatchReader {
   private async fetchPage(query: EntryQuery, hints: PageHints): Promise<CoveredPage> {
     const [{ federation, positionTracker, servers }, requestTime] = [this, performance.now()];
     const log = query.cursor === undefined ? undefined : new DeliveredLog(federation, String(query.cursor));
-    // All servers must examine the same positions.
-    const from = query.from ?? (query.order === "desc" && servers.urls.length > 1 ? (await positionTracker.fetchPosition()) || undefined : undefined);
     // A later page does not wait for this poll, which informs the pages after it.
     positionTracker.startConfirmation(requestTime);
     try {
       for (let retryDeadline: number | undefined; ; ) {
-        const collector = new Collector(federation, servers, positionTracker, { ...query, from }, log, hints);
+        const collector = new Collector(federation, servers, positionTracker, query, log, hints);
         const page = await collector.collectPage();
         if (page) {
           const state = collector.findOutdatedState();

@@ -291,7 +291,10 @@ export class Submission {
     const verification = verify(!this.failedUrls.has(url));
     // A download of the chain is the server's delay, and not that of the client's queue.
     this.receiptCheck = Promise.race([verification.catch(() => undefined), timeSlicer.runStep(() => undefined)]);
-    const receipts = await verification;
+    // The refusal of a request for the chain is no refusal of the events.
+    const receipts = await verification.catch((cause: unknown) => {
+      throw isRefusal(cause) ? new Error(`${url} has sent a receipt, but not the chain that verifies it: ${cause.message}`, { cause }) : cause;
+    });
     await this.confirmEpoch(requestTime, state);
     runSteps(this.positionTracker.recordCertificate(receipts[0]!.certificate));
     this.servers.promoteServer(url);

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
-import { type SignedEvent, verifyReceipt } from "../src/index.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type ApiError, type SignedEvent, verifyReceipt } from "../src/index.js";
+import { MAX_POLL_AGE_MS } from "../src/policy.js";
 import { type Branch, connectClient, createFederation, founders, serveBranch, signEvent } from "./branch.js";
 import { sendJson } from "./mock-servers.js";
 import { TEST_OPTIONS } from "./support.js";
@@ -105,4 +107,56 @@ test("the receipts of an erased event verify offline", TEST_OPTIONS, async (cont
   const result = await client.submitEvent(event as SignedEvent);
   assert.ok(result.outcome === "saved", result.outcome);
   verifyReceipt(createFederation(), result.receipt);
+});
+
+test("a receipt without its order is used only if no server sends that", TEST_OPTIONS, async (context) => {
+  const [branch, honest] = serveOrderedStub("enacted");
+  const { entry, proof, certificate } = branch.buildReceipt(4);
+  const stripOrder: RequestListener = (request, response) =>
+    request.url!.startsWith("/v1/proofs/orders") ? sendJson(response, 200, { orders: [{ entry, proof }], certificate, next: 4 }) : serveBranch(branch)(request, response);
+  const fetchReceipt = async (listeners: RequestListener[]) => (await connectClient(context, listeners)).fetchEvent(founders.entries[2]!.id);
+  verifyReceipt(createFederation(), await fetchReceipt([stripOrder, honest]));
+  assert.deepEqual(await fetchReceipt([stripOrder, (_, response) => sendJson(response, 503, { code: "unavailable" })]), branch.buildReceipt(3));
+});
+
+test("a read that reaches pruned history reports the matches before that", TEST_OPTIONS, async (context) => {
+  const serveNewestEntry: RequestListener = (request, response) =>
+    (request.url!.includes("from=3") ? serveBranch : servePruned)(founders)(Object.assign(request, { url: request.url!.replace("limit=100", "limit=1") }), response);
+  const read = (await connectClient(context, [serveNewestEntry])).fetchEntries({ kind: "post", order: "desc", from: 3 });
+  await assert.rejects(read, ({ code, matches }: ApiError) => {
+    assert.deepEqual([code, matches?.entries, matches?.next, matches?.isComplete], ["history_pruned", [founders.entries[2]], 2, false]);
+    return true;
+  });
+});
+
+test("a log that is too short for the cursor does not conceal a rollback", TEST_OPTIONS, async (context) => {
+  const { next, cursor } = await (await connectClient(context, [serveBranch(founders.addPosts("void", 3))])).fetchEntries({ kind: "post" });
+  const resumed = founders.startEpoch(1);
+  const emptyPage = Buffer.alloc(21).fill(next, 0, 1);
+  const serveNoCertificate: RequestListener = (request, response) =>
+    request.url!.startsWith("/v1/entries") ? response.setHeader("Rampart-State", "current").end(emptyPage) : serveBranch(resumed)(request, response);
+  for (const liar of [serveNoCertificate, serveBranch(resumed)]) {
+    const client = await connectClient(context, [liar, serveBranch(resumed.addPosts("new", 1), 50)]);
+    await assert.rejects(client.fetchEntries({ kind: "post", from: next, cursor }), { name: "RollbackError" });
+  }
+});
+
+test("a read is not complete before the position of its poll", TEST_OPTIONS, async (context) => {
+  let branch = founders;
+  const client = await connectClient(context, [serveBranch(founders), serveBranch(() => branch)]);
+  const { next, cursor } = await client.fetchEntries({});
+  branch = founders.addPosts("new", 2);
+  await sleep(MAX_POLL_AGE_MS + 100);
+  assert.deepEqual((await client.fetchEntries({ from: next, cursor })).entries, branch.entries.slice(3));
+});
+
+test("a descending read that starts on an empty log is complete", TEST_OPTIONS, async (context) => {
+  // Servers that are asked for their newest entries could each start at another position.
+  const serveEmptyLog: RequestListener = (request, response) => {
+    if (request.url === "/v1/checkpoint") sendJson(response, 404, { code: "not_found" });
+    else if (request.url === "/v1/status") sendJson(response, 200, { federation_id: createFederation().id, state: "current", committed_position: 0 });
+    else sendJson(response, 500, { code: "storage_error" });
+  };
+  const matches = await (await connectClient(context, [serveEmptyLog, serveEmptyLog])).fetchEntries({ kind: "post", order: "desc" });
+  assert.deepEqual(matches, { entries: [], next: 0, isComplete: true, cursor: undefined });
 });

@@ -1,6 +1,7 @@
 // Retired keys, and rollbacks across changes of members.
 
 import assert from "node:assert/strict";
+import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, type Entry, type SignedEvent, verifyPage, verifyReceipt } from "../src/index.js";
@@ -87,6 +88,50 @@ test("a feed repeats a refused request for the chain", TEST_OPTIONS, async (cont
     (request, response) => (request.url!.includes("configurations") && refusalCount++ === 0 ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response)),
   ]);
   assert.deepEqual(await readLog(client, members), members.entries);
+});
+
+test("a saved event is not refused because the request for the chain is", TEST_OPTIONS, async (context) => {
+  const members = founders.activateChange([0]).addPosts("new", 1);
+  const client = await connectClient(context, [
+    (request, response) => (request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response)),
+  ]);
+  await assertNotSaved(client, members);
+});
+
+test("no receipt counts while the chain of the polled members has yet to arrive", TEST_OPTIONS, async (context) => {
+  const [voided, members] = [founders.addPosts("void", 1), resumed.activateChange([0]).addPosts("new", 1)];
+  const refuseChain: RequestListener = (request, response) =>
+    request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
+  const delayChain: RequestListener = (request, response) => request.url!.includes("configurations") || serveBranch(members)(request, response);
+  const checkClient = async (listener: RequestListener) => {
+    const client = await connectClient(context, [serveBranch(voided), listener, listener]);
+    assert.equal((await client.submitEvent(voided.entries[3]!.event as SignedEvent, { timeoutMs: listener === delayChain ? 10_000 : 4500 })).outcome, "unknown");
+  };
+  await Promise.all([refuseChain, delayChain].map(checkClient));
+  // One server's claim does not outweigh a `current` server.
+  assert.ok(await (await connectClient(context, [serveBranch(voided), refuseChain])).fetchEvent(voided.entries[3]!.id));
+});
+
+test("a poll over a slow link downloads the chain from fewer than all servers", TEST_OPTIONS, async (context) => {
+  const members = founders.activateChange([0]).addPosts("new", 1);
+  let downloadCount = 0;
+  const serveSlowly: RequestListener = (request, response) => ((downloadCount += Number(request.url!.includes("configurations"))), serveBranch(members, 700)(request, response));
+  assert.equal(await (await connectClient(context, Array<RequestListener>(4).fill(serveSlowly))).fetchPosition(), 5);
+  assert.ok(downloadCount < 4, `${downloadCount} downloads`);
+});
+
+test("one server's replay of a voided change of most members does not stop a new client", TEST_OPTIONS, async (context) => {
+  const client = await connectClient(context, [serveBranch(founders.activateChange(ALL_SIGNERS).addPosts("void", 3)), serveBranch(resumed, 100), serveBranch(resumed, 100)]);
+  const position = await client.fetchPosition().catch(() => undefined);
+  assert.throws(() => assert.equal(position, resumed.entries.length, "known issue client-39: retired keys could have signed the resume"), /known issue client-39/);
+});
+
+test("a first poll ends without a frozen server if 2f + 1 others have replied", TEST_OPTIONS, async (context) => {
+  const client = await connectClient(context, [serveBranch(founders), serveBranch(founders), serveBranch(founders), () => undefined]);
+  const startTime = performance.now();
+  await client.fetchPosition();
+  const durationMs = performance.now() - startTime;
+  assert.throws(() => assert.ok(durationMs < 2500, "known issue client-40: the three could be retired"), /known issue client-40/);
 });
 
 test("an old receipt is valid only while the chain vouches for its certificate", () => {

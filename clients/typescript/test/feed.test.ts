@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, verifyPage } from "../src/index.js";
+import { readFeedUntil, sendJson } from "./mock-servers.js";
 import { startHttpServer, TEST_OPTIONS } from "./support.js";
 import { SyntheticLog } from "./synthetic-log.js";
 
@@ -39,4 +40,19 @@ test("a large page fails if any part of it is altered", () => {
     const offset = page.length - 1 - entryBytes * followingEntryCount;
     assert.throws(() => verifyPage(log.federation, page.with(offset, page[offset]! ^ 1), 12_345), { reason: "inclusion" });
   }
+});
+
+test("a server whose full pages arrive just before the hedge is raced by another", TEST_OPTIONS, async (context) => {
+  const shortLog = new SyntheticLog(4, 4000);
+  let isRaced = false;
+  const startServer = (delayMs: number) =>
+    startHttpServer(context, (request, response) => {
+      if (request.url === "/v1/checkpoint") return sendJson(response, 200, shortLog.buildCheckpointReply());
+      isRaced ||= delayMs === 0;
+      // A slow body keeps the pages at their first size.
+      response.setHeader("Rampart-State", "current").flushHeaders();
+      setTimeout(() => response.end(shortLog.buildRequestedPage(request)), delayMs);
+    });
+  await readFeedUntil(new Client(shortLog.federation, [await startServer(650), await startServer(0)]), 4000);
+  assert.ok(isRaced);
 });

@@ -76,3 +76,50 @@ test("a page that stalls after its headers does not hold a read on a fast link",
   assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, branch.entries);
   assert.ok(performance.now() - startTime < 14_000, "the read has waited for the inactivity timeout");
 });
+
+test("short pages that arrive just before the hedge do not prolong a read", TEST_OPTIONS, async (context) => {
+  const branch = founders.addPosts("post", 20);
+  let pageCount = 0;
+  const serveLatePages: RequestListener = (request, response) => {
+    const isFiltered = request.url!.includes("kind=");
+    pageCount += Number(isFiltered);
+    serveBranch(branch, isFiltered ? 900 : 0)(Object.assign(request, { url: request.url!.replace(/limit=\d+/, "limit=1") }), response);
+  };
+  const client = await connectClient(context, [serveLatePages, serveBranch(branch, 150)]);
+  assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, branch.entries);
+  assert.ok(pageCount < 15, `${pageCount} pages`);
+});
+
+test("later reads replace a witness whose page was short", TEST_OPTIONS, async (context) => {
+  let pageCount = 0;
+  const serveShortPages: RequestListener = (request, response) => ((pageCount += Number(isPageRequest(request))), serveBranch(banned)(editUrl(request, "limit=100", "limit=1"), response));
+  const client = await connectClient(context, [serveBranch(banned), serveShortPages, serveBranch(banned)]);
+  for (let index = 0; index < 3; index++) assert.equal((await client.fetchEntries({ kind: "post" })).entries.length, 4);
+  assert.ok(pageCount < 3, `${pageCount} pages`);
+});
+
+test("a witness's forged log size does not fail a read at the end of the log", TEST_OPTIONS, async (context) => {
+  const serveForgedSize: RequestListener = (request, response) => {
+    if (!asksForPositions(request)) return serveBranch(banned)(request, response);
+    const page = Buffer.from(banned.buildPage(new URL(request.url!, "http://127.0.0.1").searchParams, true));
+    // These are the offsets of `next`, `commit_index` and `log_size` in a page without positions.
+    for (const [offset, value] of [[0, 1001n], [13, 1n], [29, 1000n]] as const) page.writeBigUInt64LE(value, offset);
+    response.setHeader("Rampart-State", "current").end(page);
+  };
+  const client = await connectClient(context, [serveBranch(banned), serveForgedSize, serveBranch(banned)]);
+  await client.fetchPosition();
+  const { entries, isComplete } = await client.fetchEntries({ kind: "post", from: 6 });
+  assert.deepEqual([entries, isComplete], [[], true]);
+});
+
+test("a descending read waits for a server that has yet to reach the polled position", TEST_OPTIONS, async (context) => {
+  let pageCount = 0;
+  const serveLaggingLog: RequestListener = (request, response) => {
+    if (!isPageRequest(request) || pageCount++ >= 2) return serveBranch(banned)(request, response);
+    const page = Buffer.from(founders.buildPage(new URLSearchParams("body_prefix=&from=5&limit=1")));
+    response.setHeader("Rampart-State", "current").end(page);
+  };
+  const refusePages: RequestListener = (request, response) => (isPageRequest(request) ? serveError : serveBranch(banned))(request, response);
+  const { entries } = await (await connectClient(context, [refusePages, serveLaggingLog])).fetchEntries({ kind: "moderation", order: "desc" });
+  assert.deepEqual(entries, [banned.entries[3]]);
+});

@@ -68,6 +68,11 @@ impl Attempt {
         }
     }
 
+    /// Returns whether the server has taken the request. No later error is a refusal of its events.
+    pub fn is_uploaded(&self) -> bool {
+        self.reply.is_some()
+    }
+
     /// Returns this attempt and its next step. The first call sends the request.
     pub async fn run_next_step(
         mut self,

@@ -26,6 +26,8 @@ pub(crate) struct ChainState {
     /// Locked during each change of the chain.
     server_certificates: Mutex<ServerCertificates>,
     conflict: OnceLock<ChainConflict>,
+    /// Held by the first download of a poll.
+    pub download_lock: futures::lock::Mutex<()>,
 }
 
 impl FederationClient {

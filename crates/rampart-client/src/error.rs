@@ -1,7 +1,7 @@
 //! The errors of the client.
 
-use crate::Rollback;
 use crate::policy::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+use crate::{Matches, Rollback};
 use rampart_types::api::{CursorError, ErrorCode, ErrorReply, Label, ReceiptError};
 use rampart_types::crypto::GenesisKeyError;
 use rampart_types::{ConfigurationNumber, Epoch, EventError};
@@ -62,6 +62,9 @@ pub enum ClientError {
     /// The requirement falls to 0 at the start of each day.
     #[error("a registration needs {0} bits of work today; the limit is {limit}", limit = crate::registration::MAX_WORK_BITS)]
     ExcessiveWork(u64),
+    /// A filtered read has reached history that the servers have pruned. `matches` precede that.
+    #[error("{error}")]
+    PartialRead { matches: Box<Matches>, error: Box<ClientError> },
     /// A request to the server at `url` failed.
     #[error("{url}: {cause}")]
     Server { url: String, cause: ErrorCause },
@@ -99,6 +102,9 @@ pub enum ErrorCause {
     /// The reply's certificate is valid, but whoever has those keys can certify any entry.
     #[error("the server's certificate is signed by retired members or keys")]
     RetiredSigners,
+    /// The reply's certificate is valid, but its keys may be retired.
+    #[error("other servers name later members or keys, whose chain has yet to arrive")]
+    UnverifiedSigners,
 }
 
 /// An error reply of a server.
@@ -120,6 +126,7 @@ impl ClientError {
     pub fn get_cause(&self) -> Option<&ErrorCause> {
         match self {
             Self::Server { cause, .. } => Some(cause),
+            Self::PartialRead { error, .. } => error.get_cause(),
             _ => None,
         }
     }

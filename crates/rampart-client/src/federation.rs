@@ -1,6 +1,7 @@
 //! The client that trusts no single server.
 
 use crate::chain::ChainState;
+use crate::claims::SignerClaims;
 use crate::request_size::RequestSize;
 use crate::submission::{Submission, split_requests};
 use crate::transport::MAX_TIMEOUT;
@@ -57,7 +58,8 @@ pub struct FederationClient {
     pub(crate) request_size: Arc<RequestSize>,
     /// The servers that gave no checkpoint in a recent poll, and have not replied since.
     pub(crate) silent_indexes: Arc<Mutex<BTreeSet<usize>>>,
-    /// The servers that were late or failed in the first poll, or in their last request for matches.
+    /// The servers that were late or failed in the first poll, or whose last page of matches was
+    /// late, short or the last of their turn.
     pub(crate) late_indexes: Arc<Mutex<BTreeSet<usize>>>,
     /// The newest checkpoint that this client has verified.
     pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
@@ -68,6 +70,7 @@ pub struct FederationClient {
     /// Lets concurrent calls share the poll that confirms their replies.
     pub(crate) poll_lock: Arc<futures::lock::Mutex<()>>,
     pub(crate) chain_state: Arc<ChainState>,
+    pub(crate) signer_claims: Arc<Mutex<SignerClaims>>,
 }
 
 impl FederationClient {
@@ -100,6 +103,7 @@ impl FederationClient {
             poll_time: Arc::default(),
             poll_lock: Arc::default(),
             chain_state: Arc::default(),
+            signer_claims: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,

@@ -62,7 +62,8 @@ struct PageReply {
 ///
 /// A server whose page is mostly new is asked again at once. After each hedge delay without such
 /// a page that is full, further servers are asked in turn, up to `f + 1` at a time. If they only
-/// divide a slow link, one of them continues, with a hedge delay that fits the link.
+/// divide a slow link, one of them continues, with a hedge delay that fits the link. A server whose
+/// pages are slow but not overdue races another from time to time.
 pub struct Feed {
     client: FederationClient,
     next_position: Position,
@@ -306,29 +307,35 @@ impl Feed {
             return *self.hedge_time.insert(hedge_time);
         }
         let mut open_count = self.count_open_requests();
-        for _ in 0..self.slots.len() {
-            if open_count >= max_open_count {
-                break;
-            }
-            let server_index = self.next_server_index;
-            self.next_server_index = (server_index + 1) % self.slots.len();
+        while open_count < max_open_count
+            && let Some(server_index) = self.select_idle_server(now)
+        {
             let slot = &self.slots[server_index];
-            if slot.request.is_none() && slot.retry_time.is_none_or(|time| time <= now) {
-                let max_bytes = match (open_count, self.has_backlog()) {
-                    (0, _) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES),
-                    (_, true) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES / max_open_count),
-                    // The certificate of one entry shows whether the other servers withhold more.
-                    (_, false) => 1,
-                };
-                self.start_request(server_index, max_bytes);
-                open_count += 1;
-            }
+            let max_bytes = match (open_count, self.has_backlog()) {
+                (0, _) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES),
+                (_, true) => slot.page_bytes.max(INITIAL_TRANSFER_BYTES / max_open_count),
+                // The certificate of one entry shows whether the other servers withhold more.
+                (_, false) => 1,
+            };
+            self.start_request(server_index, max_bytes);
+            open_count += 1;
         }
         *self.hedge_time.insert(now + HEDGE_DELAY)
     }
 
-    /// Precedes each hedge. Once the link is measured, it cancels all arriving pages but the most
-    /// complete one, and returns the time at which that is overdue.
+    /// Returns the next server in turn that has neither a request nor a backoff.
+    fn select_idle_server(&mut self, now: Instant) -> Option<usize> {
+        (0..self.slots.len()).find_map(|_| {
+            let (server_index, slot) =
+                (self.next_server_index, &self.slots[self.next_server_index]);
+            self.next_server_index = (server_index + 1) % self.slots.len();
+            let is_idle = slot.request.is_none() && slot.retry_time.is_none_or(|time| time <= now);
+            is_idle.then_some(server_index)
+        })
+    }
+
+    /// Precedes each hedge. Once the link is measured, it cancels all requests but that of the most
+    /// complete page, and returns the time at which that is overdue.
     fn measure_link(&mut self, now: Instant) -> Option<Instant> {
         // A hedge is late after a slow caller.
         let is_punctual = self.hedge_time.is_some_and(|time| now - time < HEDGE_DELAY);
@@ -340,12 +347,13 @@ impl Feed {
         self.link_meter.record_hedge(now, received_bytes).then_some(())?;
         let arriving_slots = self.slots.iter_mut().filter_map(|slot| {
             let byte_count = slot.received_bytes.load(Relaxed) - slot.earlier_bytes;
-            let max_bytes = slot.request.as_ref().filter(|_| byte_count > 0)?.1;
+            let max_bytes = slot.request.as_ref()?.1;
             Some((byte_count as f64 / max_bytes as f64, max_bytes, slot))
         });
         let mut arriving_slots = Vec::from_iter(arriving_slots);
         arriving_slots.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let (_, max_bytes, _) = arriving_slots.pop()?;
+        let (_, max_bytes, _) = arriving_slots.pop().filter(|it| it.0 > 0.0)?;
+        // A page without a byte so far can be queued behind the others.
         arriving_slots.into_iter().filter_map(|it| it.2.request.take()).for_each(|it| it.0.abort());
         Some(now + self.link_meter.compute_hedge_delay(now, max_bytes))
     }
@@ -452,6 +460,13 @@ impl Feed {
                 false => previous_hedge_time.min(Some(now + HEDGE_DELAY)),
             };
             self.start_request(server_index, next_bytes);
+            if is_full
+                && self.has_backlog()
+                && self.link_meter.record_full_page(duration)
+                && let Some(rival_index) = self.select_idle_server(now)
+            {
+                self.start_request(rival_index, next_bytes);
+            }
         }
         Ok(entries)
     }
@@ -462,6 +477,10 @@ impl Feed {
         server_index: usize,
         error: ClientError,
     ) -> Result<Vec<Entry>, ClientError> {
+        if matches!(error.get_cause(), Some(ErrorCause::UnverifiedSigners)) {
+            // Only a new poll withdraws a claim of later signers.
+            self.client.start_confirmation();
+        }
         let slot = &mut self.slots[server_index];
         slot.has_failed = self.rollback.is_none();
         slot.page_bytes = 0;

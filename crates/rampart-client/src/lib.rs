@@ -10,6 +10,7 @@
 
 mod attempt;
 mod chain;
+mod claims;
 mod continuity;
 mod credentials;
 mod error;

@@ -2,6 +2,8 @@
 //!
 //! One of `f + 1` servers is honest, so no server can be much faster than all of them together.
 //! While a single server delivers at half of that rate, the feed needs no hedge.
+//! It also schedules the races that tell a slow link from a server that delivers each page just
+//! before the hedge.
 
 use crate::policy::{HEDGE_DELAY, MIN_BYTES_PER_SECOND};
 use rampart_types::MAX_EVENT_BYTES;
@@ -12,6 +14,8 @@ use tokio::time::Instant;
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(3);
 /// The time for which a rate counts, so that a liar cannot hold a feed at it after the link recovers.
 const RATE_LIFETIME: Duration = Duration::from_secs(30);
+/// Faster pages grow to a size that outruns the log.
+const FAST_PAGE_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct LinkMeter {
@@ -22,6 +26,10 @@ pub(crate) struct LinkMeter {
     /// Whether no entry has arrived since the last measurement. A liar could otherwise have the
     /// honest requests cancelled for ever.
     needs_entries: bool,
+    /// The duration of the slow pages since the last race.
+    slow_page_duration: Duration,
+    /// The races since the last fast page.
+    race_count: u32,
 }
 
 impl LinkMeter {
@@ -52,6 +60,23 @@ impl LinkMeter {
         self.needs_entries = false;
     }
 
+    /// Records a full page during a backlog. Returns whether a second server should get the next
+    /// request too. Races become rare while no server is fast.
+    pub fn record_full_page(&mut self, duration: Duration) -> bool {
+        if duration < FAST_PAGE_DURATION {
+            self.race_count = 0;
+        } else if duration < HEDGE_DELAY {
+            // A longer page has had its hedge.
+            self.slow_page_duration += duration;
+            let interval = MEASUREMENT_DURATION * 2_u32.saturating_pow(self.race_count);
+            if self.slow_page_duration >= interval.min(RATE_LIFETIME) {
+                (self.slow_page_duration, self.race_count) = (Duration::ZERO, self.race_count + 1);
+                return true;
+            }
+        }
+        false
+    }
+
     /// Returns the hedge delay of a page of `max_bytes`, which its last entry can exceed.
     pub fn compute_hedge_delay(&self, now: Instant, max_bytes: usize) -> Duration {
         let Some((rate, _)) = self.rate.filter(|it| now < it.1) else { return HEDGE_DELAY };
@@ -63,6 +88,16 @@ impl LinkMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn races_become_rare_until_a_page_is_fast() {
+        let mut meter = LinkMeter::default();
+        let mut count_pages = |duration_ms| {
+            (1..100).find(|_| meter.record_full_page(Duration::from_millis(duration_ms)))
+        };
+        let counts = [500, 500, 500, 500, 500, 500, 1000, 100, 500].map(&mut count_pages);
+        assert_eq!(counts.map(Option::unwrap_or_default), [6, 12, 24, 48, 60, 60, 0, 0, 6]);
+    }
 
     #[test]
     fn a_rate_ends_at_a_late_page_or_its_lifetime_and_is_measured_again_only_after_an_entry() {

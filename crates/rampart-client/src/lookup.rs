@@ -8,11 +8,13 @@ use futures::{StreamExt, channel::mpsc};
 use rampart_types::api::{
     Account, ErrorCode, EvidenceOutcome, Label, Labelled, Receipt, ServerState, Status,
 };
-use rampart_types::{AccountKey, CommitCertificate, Day, Entry, EntryContent, EventId, Position};
+use rampart_types::{
+    AccountKey, BodyStatus, CommitCertificate, Day, Entry, EntryContent, EventId, Position, Verdict,
+};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Mutex, OnceLock};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 impl FederationClient {
     /// Returns the verified receipt of an event. `None` is the word of `f + 1` servers with the whole
@@ -23,6 +25,7 @@ impl FederationClient {
     pub async fn fetch_event(&self, id: &EventId) -> Result<Option<Receipt>, ClientError> {
         let (senders, withheld_error) = (&Mutex::new(StubSenders::default()), &OnceLock::new());
         let (absences, pruned_reply) = (&Mutex::new(BTreeMap::new()), &OnceLock::new());
+        let unproven_reply = &OnceLock::new();
         let build_pruned_error = |(index, label, position): (usize, Label, Position)| {
             let message = format!(
                 "the server cannot search the entries before position {position}; list archives"
@@ -44,6 +47,15 @@ impl FederationClient {
             };
             let entries = [self.check_receipt(index, &receipt, |it| it.get_id() == *id).await?];
             self.update_body_policy(server, &entries).await;
+            let order_verdict = receipt.order.as_ref().and_then(|it| it.entry.verdict);
+            // Offline, only the receipt's own order shows that the body is erased.
+            if self.classify_body(&entries[0]) == BodyStatus::Erased
+                && order_verdict != Some(Verdict::Enacted)
+            {
+                unproven_reply.get_or_init(|| Labelled { label, body: *receipt });
+                let error = ErrorCause::from_invalid_reply("the receipt lacks its order");
+                return server.attribute_error(Err(error));
+            }
             let mut senders = senders.lock().expect("no holder of the lock panics");
             let result = senders.check_entries(self, index, &entries).map_err(|(_, error)| {
                 withheld_error.get_or_init(|| (server, error.clone()));
@@ -51,7 +63,17 @@ impl FederationClient {
             });
             server.attribute_error(result.map(|()| Ok(Labelled { label, body: *receipt })))
         };
-        let result = self.find_receipt(request).await;
+        let mut result = self.find_receipt(request).await;
+        // The server that has sent it may have pruned the order.
+        if let (Ok(None) | Err(ClientError::Server { .. }), Some(reply)) =
+            (&result, unproven_reply.get())
+        {
+            self.confirm_epoch(Instant::now(), reply.label).await;
+            self.check_chain()?;
+            if self.record_checkpoint(&reply.body.certificate.checkpoint).is_ok() {
+                result = Ok(Some(reply.body.clone()));
+            }
+        }
         let absences = absences.lock().expect("no holder of the lock panics");
         let (absence_count, witness_count) = (absences.len(), self.count_witnesses());
         match (result, withheld_error.get(), pruned_reply.get(), absences.first_key_value()) {

@@ -20,6 +20,9 @@ pub(crate) const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time by which a poll may precede a request whose reply it confirms. A resume takes longer,
 /// because it stops and starts a quorum.
 pub(crate) const MAX_POLL_AGE: Duration = Duration::from_millis(500);
+/// The wait for another server's chain, in multiples of the time that this server's checkpoint took.
+/// A liar's download so delays a fast link little.
+pub(crate) const CHAIN_WAIT_FACTOR: u32 = 4;
 /// The delay after a transient refusal without a longer `Retry-After`.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission.

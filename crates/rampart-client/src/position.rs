@@ -1,7 +1,10 @@
 //! The end of the log, found without trusting any one server.
 
+use crate::claims::SignerClaims;
 use crate::continuity::check_epoch;
-use crate::policy::{HEDGE_DELAY, INACTIVITY_TIMEOUT, MAX_POLL_AGE, MIN_RETRY_DELAY, POLL_TIMEOUT};
+use crate::policy::{
+    CHAIN_WAIT_FACTOR, HEDGE_DELAY, INACTIVITY_TIMEOUT, MAX_POLL_AGE, MIN_RETRY_DELAY, POLL_TIMEOUT,
+};
 use crate::{ClientError, ErrorCause, FederationClient};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::{ErrorCode, FeedCursor, Label, ServerState};
@@ -273,8 +276,8 @@ impl FederationClient {
         }
     }
 
-    /// Records a verified checkpoint. Fails if its keys are retired, or if a later epoch is known,
-    /// which may have voided it.
+    /// Records a verified checkpoint. Fails if its keys are or may be retired, or if a later epoch
+    /// is known, which may have voided it.
     pub(crate) fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ErrorCause> {
         let (chain, mut known) = (self.get_verifier().get_chain(), self.lock_known_checkpoint());
         // A transition that has arrived since can show that retired keys have signed it.
@@ -293,7 +296,14 @@ impl FederationClient {
         if !has_present_signers(checkpoint) && checkpoint.log_root != known.log_root {
             return Err(ErrorCause::RetiredSigners);
         }
+        if self.lock_signer_claims().has_credible_claims(&chain) {
+            return Err(ErrorCause::UnverifiedSigners);
+        }
         check_epoch(checkpoint, known.commit_index.get_epoch())
+    }
+
+    fn lock_signer_claims(&self) -> MutexGuard<'_, SignerClaims> {
+        self.signer_claims.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn get_known_epoch(&self) -> Epoch {
@@ -347,7 +357,7 @@ impl FederationClient {
 
     /// Verifies and records a server's checkpoint.
     async fn fetch_checkpoint(&self, index: usize) -> Result<CheckpointReply, ClientError> {
-        let server = &self.servers[index];
+        let (server, start_time) = (&self.servers[index], Instant::now());
         let reply = match server.get_checkpoint().await {
             Err(error) => match error.get_refused_reply() {
                 Some(reply) if reply.error.code == ErrorCode::NotFound => {
@@ -362,9 +372,31 @@ impl FederationClient {
             },
             Ok(reply) => reply,
         };
+        let digest = reply.body.checkpoint.committee_digest;
+        let chain_wait = {
+            let (chain, mut claims) = (self.get_verifier().get_chain(), self.lock_signer_claims());
+            let is_current = reply.label.state == ServerState::Current;
+            // Without credible claims, a wait could let the poll confirm retired signers.
+            claims.record_reply(&chain, index, digest, is_current).then(|| {
+                match claims.has_credible_claims(&chain) {
+                    true => CHAIN_WAIT_FACTOR * start_time.elapsed(),
+                    false => Duration::ZERO,
+                }
+            })
+        };
         self.record_server_certificate(server, &reply.body);
+        // All servers of a poll would send the same chain, so one download goes first.
+        let download_guard = match chain_wait {
+            Some(wait) => timeout(wait, self.chain_state.download_lock.lock()).await.ok(),
+            None => None,
+        };
         let verify = || self.get_verifier().verify_certificate(&reply.body);
-        if let Err(error) = self.verify_reply(server, verify).await {
+        let result = self.verify_reply(server, verify).await;
+        drop(download_guard);
+        if let Err(error) = result {
+            if matches!(error.get_cause(), Some(ErrorCause::InvalidProof(_))) {
+                self.lock_signer_claims().refute_claim(index, digest);
+            }
             // The usual cause is a server of another federation, which its status reveals.
             self.fetch_server_status(index).await?;
             return Err(error);

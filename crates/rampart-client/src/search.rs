@@ -11,7 +11,8 @@ use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES};
 use crate::transport::MAX_PAGE_BYTES;
 use crate::{ClientError, ErrorCause, FederationClient, ServerClient};
 use rampart_types::api::{
-    BINARY_ENTRIES_MEDIA_TYPE, EntryFilter, EventBody, FeedCursor, Labelled, MatchPage, Order,
+    BINARY_ENTRIES_MEDIA_TYPE, EntryFilter, ErrorCode, EventBody, FeedCursor, Labelled, MatchPage,
+    Order,
 };
 use rampart_types::{Entry, Position};
 use serde_json::{Value, json};
@@ -153,16 +154,25 @@ impl FederationClient {
     /// Returns the first `query.limit` matches, or all up to the end of the query. It follows the
     /// cursor through any number of pages, with failover.
     ///
-    /// While fewer than `f + 1` servers answer the filter, it reads all entries.
+    /// While fewer than `f + 1` servers answer the filter, it reads all entries. If all have
+    /// pruned the rest of the query, [`ClientError::PartialRead`] has the matches so far.
     pub async fn fetch_entries(&self, query: &EntryQuery) -> Result<Matches, ClientError> {
-        let (mut reader, mut entries) = (MatchReader::new(self, query.clone()), Vec::new());
-        loop {
-            let page = reader.read_page(query.limit - entries.len()).await?;
-            entries.extend(page.entries);
-            if page.is_complete || entries.len() >= query.limit {
-                return Ok(Matches { entries, ..page });
+        let mut reader = MatchReader::new(self, query.clone());
+        let mut matches = reader.read_page(query.limit).await?;
+        while !matches.is_complete && matches.entries.len() < query.limit {
+            match reader.read_page(query.limit - matches.entries.len()).await {
+                Ok(page) => {
+                    matches.entries.extend(page.entries);
+                    matches = Matches { entries: matches.entries, ..page };
+                }
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryPruned) => {
+                    let (matches, error) = (matches.into(), error.into());
+                    return Err(ClientError::PartialRead { matches, error });
+                }
+                Err(error) => return Err(error),
             }
         }
+        Ok(matches)
     }
 
     /// Returns one page of `query`. It can be short or empty before the query is complete.

@@ -462,9 +462,11 @@ impl<'a> Submission<'a> {
 
     fn record_error(&mut self, attempt: &Attempt, error: &ClientError) {
         self.retry_delay = self.retry_delay.max(error.get_retry_delay().unwrap_or_default());
-        let refusal = Refusal { code: error.get_code(), message: error.to_string().into() };
-        // An error after the first frame is never a definite one, so no attempt is answered twice.
-        self.record_refusal(&attempt.event_indexes, &refusal, !error.is_outcome_unknown());
+        // After the upload, a refusal is that of a request for the chain.
+        let code = error.get_code().filter(|_| !attempt.is_uploaded());
+        let refusal = Refusal { code, message: error.to_string().into() };
+        let is_definite = !attempt.is_uploaded() && !error.is_outcome_unknown();
+        self.record_refusal(&attempt.event_indexes, &refusal, is_definite);
         for index in &attempt.deferred_indexes {
             self.progress[*index].last_refusal = refusal.clone();
         }

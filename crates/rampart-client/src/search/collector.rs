@@ -120,7 +120,7 @@ impl<'a> Collector<'a> {
     /// Returns once `page` is worth no further wait, or no request is left. Only a final error fails.
     async fn run_requests(&mut self) -> Result<(), ClientError> {
         let (client, query, mut results) = (self.client, self.query, FuturesUnordered::new());
-        let mut end_time: Option<Instant> = None;
+        let (mut end_time, mut is_extended) = (None::<Instant>, false);
         self.add_first_requests();
         loop {
             results.extend(self.unsent_requests.drain(..).map(|request| async move {
@@ -151,6 +151,17 @@ impl<'a> Collector<'a> {
                     } else {
                         self.add_missing_requests();
                     }
+                }
+                // A short page that arrives just before the hedge must not end the request that replaces it.
+                Err(_)
+                    if self.page.is_some()
+                        && end_time.is_none()
+                        && !is_extended
+                        && let Some(request) = self.open_requests.last()
+                        && request.start_time.elapsed() < HEDGE_DELAY / 2 =>
+                {
+                    (is_extended, self.last_hedge_time) = (true, request.start_time);
+                    self.add_witness_requests(client.count_hedged_servers() - 1);
                 }
                 Err(_) => {
                     let open_indexes = self.open_requests.iter().map(|it| it.server_index);
@@ -342,7 +353,10 @@ impl<'a> Collector<'a> {
     ) -> Result<(), ClientError> {
         self.open_requests.retain(|it| !Arc::ptr_eq(it, request));
         let cause = result.as_ref().map_err(ClientError::get_cause);
-        self.has_valid_reply |= matches!(cause, Ok(_) | Err(Some(ErrorCause::RetiredSigners)));
+        self.has_valid_reply |= matches!(
+            cause,
+            Ok(_) | Err(Some(ErrorCause::RetiredSigners | ErrorCause::UnverifiedSigners))
+        );
         match result {
             Ok(reply) => {
                 self.client.lock_late_indexes().remove(&reply.server_index);
@@ -364,11 +378,21 @@ impl<'a> Collector<'a> {
         Ok(())
     }
 
-    /// Removes the replies of retired keys and earlier epochs, and returns whether there was one.
+    /// Removes the replies of retired keys and earlier epochs, and those that have evaded the check
+    /// of the cursor. Returns whether there was one.
     fn remove_outdated_replies(&mut self) -> bool {
         let (client, reply_count) = (self.client, self.replies.len());
         self.replies
             .retain(|it| it.checkpoint.is_none_or(|it| client.record_checkpoint(&it).is_ok()));
+        // A resume may have voided the cursor, and a shorter log cannot tell.
+        if let Some(cursor) =
+            self.query.cursor.filter(|it| it.get_epoch() < client.get_known_epoch())
+        {
+            self.replies.retain(|reply| {
+                let log_size = reply.checkpoint.map(|it| it.log_size).unwrap_or_default();
+                reply.kind == RequestKind::Positions || log_size >= cursor.get_position()
+            });
+        }
         self.replies.len() < reply_count
     }
 

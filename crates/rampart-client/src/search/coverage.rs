@@ -5,12 +5,16 @@
 
 use super::{EntryQuery, Matches};
 use crate::FederationClient;
-use rampart_types::api::{EntryFilter, FeedCursor, Label, Order, ServerState};
+use rampart_types::api::{
+    EntryFilter, FeedCursor, Label, MAX_PAGE_ENTRY_COUNT, Order, ServerState,
+};
 use rampart_types::{Checkpoint, Entry, Position};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A page that advances by fewer positions, while some server offers more, is worth another request.
-const MIN_ADVANCE: u64 = 1000;
+/// A scan can reach as many.
+const MIN_ADVANCE: u64 = MAX_PAGE_ENTRY_COUNT;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RequestKind {
@@ -36,6 +40,8 @@ pub(super) struct MatchReply {
     pub checkpoint: Option<Checkpoint>,
     /// Whether its entries have reached the request's `max_bytes`.
     pub is_full: bool,
+    /// The `max_bytes` and the duration of its request.
+    pub transfer: (usize, Duration),
 }
 
 impl MatchReply {
@@ -73,6 +79,10 @@ pub(super) struct CoveredPage {
     pub has_current_reply: bool,
     /// A server that has sent entries for all of it, and its checkpoint if that is the cursor's.
     pub source: (usize, Option<Checkpoint>),
+    /// The `max_bytes` and the duration of the request to `source`.
+    pub transfer: (usize, Duration),
+    /// The servers that have examined under half as many positions as another, without filling their pages.
+    pub short_indexes: Vec<usize>,
 }
 
 /// Returns the largest count that the filtered replies of `witness_count` distinct servers reach.
@@ -100,12 +110,12 @@ pub(super) fn combine_replies(
     let (from, witness_count) = (replies.first()?.from, client.count_witnesses());
     // Only a reply with entries is checked against the cursor, so no page exceeds them.
     let entry_replies = replies.iter().filter(|it| it.kind != RequestKind::Positions);
-    let source = entry_replies.clone().rev().max_by_key(|it| it.count_positions())?;
+    let longest_reply = entry_replies.clone().rev().max_by_key(|it| it.count_positions())?;
     let counts = replies.iter().map(|it| (it, it.count_proven_positions(replies)));
     let witnessed_count = select_witnessed_count(counts, witness_count);
     let scans = replies.iter().filter(|it| it.kind == RequestKind::Scan);
     let scanned_count = scans.map(MatchReply::count_positions).max();
-    let mut count = scanned_count.max(witnessed_count)?.min(source.count_positions());
+    let mut count = scanned_count.max(witnessed_count)?.min(longest_reply.count_positions());
 
     // For each distance from `from`: the entry, with its body if any reply has it, and its senders.
     let mut candidates = BTreeMap::<u64, (&Entry, BTreeSet<usize>)>::new();
@@ -144,6 +154,11 @@ pub(super) fn combine_replies(
         let epoch = it.commit_index.get_epoch();
         FeedCursor::new(&client.get_federation().id, it.log_size, epoch, it.log_root)
     };
+    let full_reply = entry_replies.clone().find(|it| it.is_full && it.count_positions() == count);
+    let source = full_reply.unwrap_or(longest_reply);
+    let short_replies = replies.iter().filter(|it| {
+        it.kind != RequestKind::Scan && !it.is_full && 2 * it.count_positions() < max_count
+    });
     let cursors = entry_replies.filter_map(|it| it.checkpoint).map(compute_cursor);
     let cursor = query.cursor.into_iter().chain(cursors).max_by_key(FeedCursor::get_position);
     let cursor_checkpoint = source.checkpoint.filter(|it| Some(compute_cursor(*it)) == cursor);
@@ -152,11 +167,13 @@ pub(super) fn combine_replies(
         witness_count,
         is_sufficient: is_known_end
             || entries.len() == query.limit
-            || source.is_full && count == source.count_positions()
+            || full_reply.is_some()
             || count >= max_count.min(MIN_ADVANCE),
         is_scanned: scanned_count > witnessed_count,
         has_current_reply: replies.iter().any(|it| it.label.state == ServerState::Current),
         source: (source.server_index, cursor_checkpoint),
+        transfer: source.transfer,
+        short_indexes: short_replies.map(|it| it.server_index).collect(),
         matches: Matches { entries, next, is_complete, cursor },
     })
 }

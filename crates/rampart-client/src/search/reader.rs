@@ -47,14 +47,37 @@ impl MatchReader {
         let (start_time, previous_read) = (Instant::now(), self.read.take());
         let request_time = self.request_time.take().unwrap_or(start_time);
         let is_waiting = self.query.is_waiting && previous_read.is_none();
-        let query = EntryQuery { limit, is_waiting, ..self.query.clone() };
+        let mut query = EntryQuery { limit, is_waiting, ..self.query.clone() };
+        let (client, cursor) = (&self.client, query.cursor);
+        cursor.iter().try_for_each(|it| it.verify_checksum(&client.get_federation().id))?;
+        // All servers must examine the same positions.
+        if query.order == Order::Descending && query.from.is_none() && client.servers.len() > 1 {
+            let position = client.fetch_current_position().await?;
+            if position.0 == 0 && cursor.is_none_or(|it| it.get_position().0 == 0) {
+                return Ok(Matches {
+                    entries: Vec::new(),
+                    next: position,
+                    is_complete: true,
+                    cursor,
+                });
+            }
+            // After a rollback to an empty log, any request reveals that the cursor is void.
+            query.from = Some(position.max(Position(1)));
+        }
         let mut read = previous_read.unwrap_or(ReadState {
             hints: PageHints::default(),
             end_position: None,
             rotation_time: start_time + POLL_TIMEOUT,
         });
-        let CoveredPage { mut matches, has_current_reply, is_scanned, source, .. } =
-            self.fetch_covered_page(query, &read.hints, request_time).await?;
+        let CoveredPage {
+            mut matches,
+            has_current_reply,
+            is_scanned,
+            source,
+            transfer,
+            short_indexes,
+            ..
+        } = self.fetch_covered_page(query, &read.hints, request_time).await?;
 
         // The log may grow faster than a scan, or than `f + 1` servers agree on its end.
         if has_current_reply && self.query.order == Order::Ascending {
@@ -71,9 +94,16 @@ impl MatchReader {
             read.rotation_time = now + POLL_TIMEOUT;
         }
         self.client.prefer_server(server_index + usize::from(is_rotating));
-        let page_bytes = match now - start_time {
-            duration if duration < HEDGE_DELAY / 2 => MAX_PAGE_BYTES.min(2 * read.hints.page_bytes),
-            duration if duration < HEDGE_DELAY => read.hints.page_bytes,
+        // Late servers are asked last, whichever is preferred.
+        let demoted_indexes = short_indexes.into_iter().chain(is_rotating.then_some(server_index));
+        self.client.lock_late_indexes().extend(demoted_indexes);
+        // The wait for other servers says nothing about the link.
+        let page_bytes = match transfer {
+            (max_bytes, _) if max_bytes != read.hints.page_bytes => INITIAL_PAGE_BYTES,
+            (max_bytes, duration) if duration < HEDGE_DELAY / 2 => {
+                MAX_PAGE_BYTES.min(2 * max_bytes)
+            }
+            (max_bytes, duration) if duration < HEDGE_DELAY => max_bytes,
             _ => INITIAL_PAGE_BYTES,
         };
         let cursor_source = checkpoint.map(|it| (server_index, it));
@@ -84,16 +114,11 @@ impl MatchReader {
 
     async fn fetch_covered_page(
         &self,
-        mut query: EntryQuery,
+        query: EntryQuery,
         hints: &PageHints,
         request_time: Instant,
     ) -> Result<CoveredPage, ClientError> {
         let client = &self.client;
-        query.cursor.iter().try_for_each(|it| it.verify_checksum(&client.get_federation().id))?;
-        if query.order == Order::Descending && query.from.is_none() && client.servers.len() > 1 {
-            // All servers must examine the same positions.
-            query.from = Some(client.fetch_current_position().await?).filter(|it| it.0 > 0);
-        }
         // A later page does not wait for this poll, which informs the pages after it.
         client.start_poll_unless_confirmed(request_time);
         let mut retry_deadline = None;

@@ -1,7 +1,7 @@
 //! One request for a page of a query, and the verification of its reply.
 
-use super::EntryQuery;
 use super::coverage::{MatchReply, RequestKind};
+use super::{EntryQuery, Matches};
 use crate::continuity::{DeliveredLog, check_epoch};
 use crate::{ClientError, ErrorCause, FederationClient, Rollback, ServerClient};
 use rampart_types::api::{
@@ -98,7 +98,13 @@ impl FederationClient {
         if has_entries && query.filter.is_empty() {
             kind = RequestKind::Scan;
         }
-        let matches = query.check_page((entries, page.next), log_size, is_current).and_then(|it| {
+        // A server that has yet to reach a certified position is asked again.
+        let is_lagging = !is_ascending && log_size < from && from <= self.get_known_position();
+        let matches = match is_lagging && page.next == from && entries.is_empty() {
+            true => Ok(Matches { entries, next: from, is_complete: false, cursor: None }),
+            false => query.check_page((entries, page.next), log_size, is_current),
+        };
+        let matches = matches.and_then(|it| {
             let has_gap =
                 kind == RequestKind::Scan && it.entries.len() as u64 != from.0.abs_diff(it.next.0);
             if has_gap { Err("the page omits an entry") } else { Ok(it) }
@@ -114,6 +120,7 @@ impl FederationClient {
             unproven_positions,
             checkpoint,
             is_full,
+            transfer: (max_bytes, request.start_time.elapsed()),
         })
     }
 

@@ -38,15 +38,17 @@ impl Submission<'_> {
         }
     }
 
-    /// Reads the positions that the event at `index` can have, until it has an outcome.
+    /// Reads the positions that the event at `index` can have, until all events with its expiry
+    /// position have an outcome.
     async fn search_window(&mut self, index: usize) -> Result<(), ClientError> {
         let expiry_position = self.events[index].get_header().expiry_position;
         let window = self.client.get_federation().get_parameters().replay_window;
         // The clients sign half a window ahead, so most events closely follow this position.
         let middle = expiry_position - window.div_ceil(2);
-        self.search_range(index, middle + 1..=expiry_position).await?;
+        self.search_range(expiry_position, middle + 1..=expiry_position).await?;
         let epoch = self.client.get_known_epoch();
-        self.search_range(index, (expiry_position - window).max(Position(1))..=middle).await?;
+        self.search_range(expiry_position, (expiry_position - window).max(Position(1))..=middle)
+            .await?;
         for (event, progress) in self.events.iter().zip(&mut self.progress) {
             if progress.needs_search()
                 && event.get_header().expiry_position == expiry_position
@@ -58,10 +60,11 @@ impl Submission<'_> {
         Ok(())
     }
 
-    /// Records the receipts of all open events among `positions`, until the one at `index` has its own.
+    /// Records the receipts of all open events among `positions`, until all with
+    /// `expiry_position` have theirs. An event that is still open is therefore not among them.
     async fn search_range(
         &mut self,
-        index: usize,
+        expiry_position: Position,
         positions: RangeInclusive<Position>,
     ) -> Result<(), ClientError> {
         let mut indexes = HashMap::<EventId, Vec<usize>>::new();
@@ -72,7 +75,9 @@ impl Submission<'_> {
         }
         let (first, last) = positions.into_inner();
         let mut feed = self.client.follow_feed(first).with_last_position(last);
-        while self.progress[index].needs_search() && feed.get_next_position() <= last {
+        let has_expiry =
+            |index: &usize| self.events[*index].get_header().expiry_position == expiry_position;
+        while indexes.values().flatten().any(has_expiry) && feed.get_next_position() <= last {
             for entry in feed.read_entries().await? {
                 for index in indexes.remove(&entry.get_id()).unwrap_or_default() {
                     let saved = self.fetch_saved_event(&self.events[index], entry.position).await?;

@@ -156,6 +156,37 @@ async fn a_refused_request_for_the_chain_is_not_reported_as_a_wrong_genesis() {
 }
 
 #[tokio::test]
+async fn a_saved_event_is_not_refused_because_the_request_for_the_chain_is() {
+    let members = create_founders().replace_keys(&[0]).add_posts("new", 1);
+    let server = LogServer::start_with(&members, |branch, request| {
+        match request.contains("configurations") {
+            true => build_error(ErrorCode::Overloaded, 1),
+            false => branch.build_reply(request, Some(&branch.get_last_event())),
+        }
+    });
+    assert_not_saved(&members.connect(&[&server]), &members).await;
+}
+
+#[tokio::test]
+async fn no_receipt_counts_while_the_chain_of_the_polled_members_has_yet_to_arrive() {
+    let void = create_founders().add_posts("void", 1);
+    let members = create_founders().start_epoch(1).replace_keys(&[0]).add_posts("new", 1);
+    let [first, second] = [(); 2].map(|()| {
+        LogServer::start_with(&members, |branch, request| {
+            match request.contains("configurations") {
+                true => build_error(ErrorCode::Overloaded, 1),
+                false => branch.build_reply(request, None),
+            }
+        })
+    });
+    let outdated = LogServer::start(&void, 0, Some(&void.get_last_event()));
+    assert_not_saved(&void.connect(&[&outdated, &first, &second]), &void).await;
+    // One server's claim does not outweigh a `current` server.
+    let id = void.get_last_event().get_id();
+    assert!(void.connect(&[&outdated, &first]).fetch_event(&id).await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn a_poll_ends_at_its_timeout_although_no_server_is_current() {
     let log = create_founders().log;
     let reply = json!({ "certificate": log.certify() }).to_string();

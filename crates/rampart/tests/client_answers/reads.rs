@@ -216,15 +216,97 @@ async fn the_retry_of_a_pruned_event_finds_its_outcome_in_the_log() {
     let entries = branch.log.entries.clone();
     branch.log.entries[8].remove_body();
     let client = branch.connect(&[&start_pruning_server(&branch)]);
-    let outcomes = client.submit_bulk(&[0, 1, 2].map(sign_event)).await;
-    let [SubmitOutcome::Saved(first), SubmitOutcome::Saved(second), SubmitOutcome::Expired] =
-        &outcomes[..]
-    else {
-        panic!("{outcomes:?}")
-    };
-    let verifier = ReceiptVerifier::new(federation).unwrap();
-    let verified = [first, second].map(|it| verifier.verify_receipt(&it.build_receipt()).unwrap());
-    assert_eq!(verified, [entries[3].clone(), entries[8].clone()]);
+    let verifier = ReceiptVerifier::new(federation.clone()).unwrap();
+    let expected_entries = [Some(&entries[3]), Some(&entries[8]), None];
+    for nonces in [[0, 1, 2], [1, 0, 2], [2, 1, 0]] {
+        let outcomes = client.submit_bulk(&nonces.map(sign_event)).await;
+        for (nonce, outcome) in nonces.into_iter().zip(outcomes) {
+            let entry = match outcome {
+                SubmitOutcome::Saved(it) => {
+                    Some(verifier.verify_receipt(&it.build_receipt()).unwrap())
+                }
+                SubmitOutcome::Expired => None,
+                _ => panic!("{outcome:?}"),
+            };
+            assert_eq!(entry.as_ref(), expected_entries[usize::from(nonce)], "{nonces:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_reaches_pruned_history_reports_the_matches_before_that() {
+    let branch = Branch::new(Parameters::default());
+    let server =
+        LogServer::start_with(&branch, |branch, request| match request.contains("from=3") {
+            true => branch.build_reply(&request.replace("limit=100", "limit=1"), None),
+            false => build_error(ErrorCode::HistoryPruned, 3),
+        });
+    let query =
+        EntryQuery { from: Some(Position(3)), ..build_query(EntryKind::Post, Order::Descending) };
+    let error = branch.connect(&[&server]).fetch_entries(&query).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryPruned));
+    let ClientError::PartialRead { matches, .. } = error else { panic!("{error}") };
+    assert_eq!((&matches.entries[..], matches.next), (&branch.log.entries[2..], Position(2)));
+}
+
+#[tokio::test]
+async fn a_log_that_is_too_short_for_the_cursor_does_not_conceal_a_rollback() {
+    let founders = Branch::new(Parameters::default());
+    let (void, resumed) = (founders.clone().add_posts("void", 3), founders.start_epoch(1));
+    let query = build_query(EntryKind::Post, Order::Ascending);
+    let first =
+        void.connect(&[&LogServer::start(&void, 0, None)]).fetch_entries(&query).await.unwrap();
+    let query = EntryQuery { from: Some(first.next), cursor: first.cursor, ..query };
+    let uncertified = LogServer::start_with(&resumed, |branch, request| {
+        if !request.contains("body_prefix") {
+            return branch.build_reply(request, None);
+        }
+        let page = MatchPage { certificate: None, ..branch.build_match_page(request, 7, 1) };
+        build_reply(200, "current", &encode(&page))
+    });
+    let honest = LogServer::start(&resumed.clone().add_posts("new", 1), 50, None);
+    for liar in [uncertified, LogServer::start(&resumed, 0, None)] {
+        let result = resumed.connect(&[&liar, &honest]).fetch_entries(&query).await;
+        assert!(matches!(result, Err(ClientError::RolledBack(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_descending_read_waits_for_a_server_that_has_yet_to_reach_the_polled_position() {
+    let (old, page_count) = (Branch::new(Parameters::default()), AtomicUsize::new(0));
+    let branch = old.clone().add_posts("new", 1);
+    let lagging = LogServer::start_with(&branch, move |branch, request| {
+        match request.contains("/v1/entries") && page_count.fetch_add(1, Relaxed) < 2 {
+            true => build_reply(200, "current", &encode(&old.build_match_page("order=asc", 4, 1))),
+            false => branch.build_reply(request, None),
+        }
+    });
+    let refusing =
+        LogServer::start_with(&branch, |branch, request| match request.contains("/v1/entries") {
+            true => build_error(ErrorCode::Unavailable, 1),
+            false => branch.build_reply(request, None),
+        });
+    let query = build_query(EntryKind::Post, Order::Descending);
+    let matches = branch.connect(&[&refusing, &lagging]).fetch_entries(&query).await.unwrap();
+    assert_eq!(matches.entries.len(), 4);
+}
+
+#[tokio::test]
+async fn a_descending_read_that_starts_on_an_empty_log_is_complete() {
+    let (mut empty, grown) =
+        (Branch::new(Parameters::default()), Branch::new(Parameters::default()));
+    empty.log.entries.clear();
+    // The first entries follow the poll, and precede only the first server's page.
+    let late = LogServer::start_with(&empty, move |empty, request| {
+        match request.contains("/v1/entries") {
+            true => grown.build_reply(&request.replace("order=", "from=3&order="), None),
+            false => empty.build_reply(request, None),
+        }
+    });
+    let client = empty.connect(&[&late, &LogServer::start(&empty, 0, None)]);
+    let matches =
+        client.fetch_entries(&build_query(EntryKind::Post, Order::Descending)).await.unwrap();
+    assert_eq!((matches.entries.len(), matches.next, matches.is_complete), (0, Position(0), true));
 }
 
 /// Returns a log whose position 4 has an order with `verdict` for position 3.
@@ -271,6 +353,26 @@ async fn the_receipt_of_an_erased_events_retry_verifies_offline() {
     let SubmitOutcome::Saved(saved) = client.submit(event).await else { panic!("not saved") };
     let verifier = ReceiptVerifier::new(branch.log.federation.clone()).unwrap();
     verifier.verify_receipt(&saved.build_receipt()).unwrap();
+}
+
+#[tokio::test]
+async fn a_receipt_without_its_order_is_used_only_if_no_server_sends_that() {
+    let mut branch = build_ordered_branch(Verdict::Enacted);
+    branch.log.entries[2].remove_body();
+    let stripping = LogServer::start_with(&branch, |branch, request| {
+        let Receipt { entry, proof, certificate, .. } = branch.log.build_receipt(4);
+        let orders = [OrderProof { entry, proof }];
+        match request.contains("/v1/proofs/orders") {
+            true => build_json(&json!({ "orders": orders, "certificate": certificate, "next": 4 })),
+            false => branch.build_reply(request, None),
+        }
+    });
+    let failing = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::Unavailable, 1));
+    for (other, has_order) in [(start_stub_server(&branch), true), (failing, false)] {
+        let client = branch.connect(&[&stripping, &other]);
+        let receipt = client.fetch_event(&branch.log.entries[2].get_id()).await.unwrap().unwrap();
+        assert_eq!(receipt.order.is_some(), has_order);
+    }
 }
 
 #[test]

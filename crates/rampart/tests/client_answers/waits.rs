@@ -3,9 +3,11 @@
 use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX};
 use crate::mock_server::start_streaming_server;
 use crate::reads::build_query;
-use rampart_client::{ServerClient, SubmitOutcome, TransportConfig, fetch_federation};
+use rampart_client::{
+    FederationClient, ServerClient, SubmitOutcome, TransportConfig, fetch_federation,
+};
 use rampart_types::api::{EntryKind, JsonEvent, Order};
-use rampart_types::{EventKind, Parameters, Verdict};
+use rampart_types::{EventKind, Parameters, Position, Verdict};
 use serde_json::json;
 use std::io::Write;
 use std::sync::{Arc, Mutex, atomic::AtomicUsize, atomic::Ordering::Relaxed};
@@ -72,6 +74,79 @@ async fn later_reads_replace_a_witness_that_has_been_late() {
     }
     assert_eq!(list_request_times(&late.1, "/v1/entries").len(), 1);
     assert!(!list_request_times(&last.1, POSITIONS_SUFFIX).is_empty());
+}
+
+/// Starts a server whose pages have one entry, and counts its filtered pages, which take `delay`.
+fn start_short_page_server(branch: &Branch, delay: Duration) -> (LogServer, Arc<AtomicUsize>) {
+    let page_count = Arc::new(AtomicUsize::new(0));
+    let counter = page_count.clone();
+    let server = LogServer::start_with(branch, move |branch, request| {
+        if request.contains("kind=") {
+            counter.fetch_add(1, Relaxed);
+            thread::sleep(delay);
+        }
+        branch.build_reply(&request.replace("limit=", "limit=1&requested="), None)
+    });
+    (server, page_count)
+}
+
+#[tokio::test]
+async fn short_pages_that_arrive_just_before_the_hedge_do_not_prolong_a_read() {
+    let branch = Branch::new(Parameters::default()).add_posts("post", 20);
+    let (liar, page_count) = start_short_page_server(&branch, Duration::from_millis(900));
+    let client = branch.connect(&[&liar, &LogServer::start(&branch, 150, None)]);
+    let matches = client.fetch_entries(&build_query(EntryKind::Post, Order::Ascending)).await;
+    assert_eq!(matches.unwrap().entries, branch.log.entries);
+    assert!(page_count.load(Relaxed) < 15, "{page_count:?} pages");
+}
+
+#[tokio::test]
+async fn later_reads_replace_a_witness_whose_page_was_short() {
+    let branch = Branch::new(Parameters::default());
+    let (liar, page_count) = start_short_page_server(&branch, Duration::ZERO);
+    let [first, last] = [0, 0].map(|delay_ms| LogServer::start(&branch, delay_ms, None));
+    let client = branch.connect(&[&first, &liar, &last]);
+    for _ in 0..3 {
+        let matches = client.fetch_entries(&build_query(EntryKind::Post, Order::Ascending)).await;
+        assert_eq!(matches.unwrap().entries, branch.log.entries);
+    }
+    assert!(page_count.load(Relaxed) < 3, "{page_count:?} pages");
+}
+
+#[tokio::test]
+async fn a_server_whose_full_pages_arrive_just_before_the_hedge_is_raced_by_another() {
+    let branch = Branch::new(Parameters::default()).add_posts(&"x".repeat(16_384), 40);
+    let served_branch = branch.clone();
+    // A slow body keeps the pages at their first size, which four entries fill.
+    let url = start_streaming_server(move |request, mut stream| {
+        let reply =
+            served_branch.build_reply(&request.replace("limit=", "limit=4&requested="), None);
+        stream.write_all(&reply[..reply.len() - 1])?;
+        thread::sleep(Duration::from_millis(if request.contains("entries") { 650 } else { 0 }));
+        stream.write_all(&reply[reply.len() - 1..])
+    });
+    let (other, requests) = start_recording_server(&branch, "never");
+    let client = FederationClient::new(branch.log.federation.clone(), [&url, &other.url]).unwrap();
+    let mut feed = client.follow_feed(Position(1)).with_last_position(Position(39));
+    while !feed.read_entries().await.unwrap().is_empty() {}
+    assert!(!list_request_times(&requests, "/v1/entries").is_empty());
+}
+
+#[tokio::test]
+async fn a_poll_over_a_slow_link_downloads_the_chain_from_fewer_than_all_servers() {
+    let members = Branch::new(Parameters::default()).replace_keys(&[0]).add_posts("new", 1);
+    let download_count = Arc::new(AtomicUsize::new(0));
+    let servers = [(); 4].map(|()| {
+        let download_count = download_count.clone();
+        LogServer::start_with(&members, move |branch, request| {
+            download_count.fetch_add(request.contains("configurations").into(), Relaxed);
+            thread::sleep(Duration::from_millis(700));
+            branch.build_reply(request, None)
+        })
+    });
+    let position = members.connect(&servers.each_ref()).fetch_current_position().await;
+    assert_eq!(position.unwrap(), Position(5));
+    assert!(download_count.load(Relaxed) < 4, "{download_count:?} downloads");
 }
 
 #[test]
