@@ -5,6 +5,7 @@ use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
 use rampart_core::protocol::LedgerMessage;
 use rampart_storage::Disk;
+use rampart_storage::checksum::{read_file, write_file};
 use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
@@ -276,6 +277,39 @@ fn a_lost_stripe_blocks_no_new_generation() {
         assert!(federation.can_serve_entries(server, &entries[32..]));
     }
     assert!(!(0..4).any(|server| has_bytes(&federation, server, &BODY)));
+}
+
+/// A shard store outlasts the rollback of a resume, and release 0.4.0 has stored no table in it.
+#[test]
+fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_is_repeated() {
+    let prune_body = || {
+        let (mut federation, entry) = commit_body_in_version(8);
+        federation.seal_segments(24);
+        let entries = federation.read_log(0);
+        for server in 0..4 {
+            federation.set_disk_limit(server, DiskLimit::Bytes(1));
+            federation.wait_for_pruning(server, PruningWait::Retention);
+        }
+        (federation, entries, entry)
+    };
+    let ((mut void, _, entry), (mut kept, mut entries, _)) = (prune_body(), prune_body());
+    void.commit_votes(1, 10);
+    void.order_erasure(&entry);
+    let name = format!("shard-0-{}", void.get_log_size());
+    void.commit_seal_records(5);
+    for server in 0..4 {
+        let bytes = read_file(&void.network.servers[server].disk, &name).unwrap();
+        kept.remove_files(server, "shard-0-0");
+        write_file(&kept.network.servers[server].disk, &name, &bytes).unwrap();
+    }
+    (0..4).for_each(|server| kept.network.restart(server));
+    kept.network.run_for(Duration::from_secs(5));
+    entries[entry.position.0 as usize - 1] = entry.to_stub();
+    assert!(kept.can_serve_entries(1, &entries[entry.position.0 as usize - 1..200]));
+    kept.order_erasure(&entry);
+    kept.commit_seal_records(10);
+    assert!(kept.network.servers.iter().all(|it| it.disk.open_file(&name).is_err()));
+    assert!(kept.can_serve_entries(2, &entries[..200]));
 }
 
 #[test]

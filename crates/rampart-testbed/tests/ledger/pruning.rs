@@ -511,6 +511,25 @@ fn sealing_waits_for_no_pause_of_a_server_that_is_short_of_cpu_time() {
 }
 
 #[test]
+#[should_panic(expected = "known issue journal-23")]
+fn the_repair_of_a_shard_transfers_less_than_its_whole_segment() {
+    let (mut federation, _) = prune_history(4);
+    let shard_bytes = federation.network.servers[3].disk.list_files().unwrap()["shard-0-0"];
+    federation.remove_files(3, "shard-0-0");
+    let messages = federation.record_messages();
+    federation.network.restart(3);
+    federation.wait_for_shards(3);
+    let count_bytes = |(_, _, message): &(usize, usize, LedgerMessage)| match message {
+        LedgerMessage::Fragments(reply) => reply.fragments.as_bytes().len() as u64,
+        _ => 0,
+    };
+    let byte_count: u64 = messages.borrow().iter().map(count_bytes).sum();
+    assert!(byte_count >= shard_bytes * 9 / 10);
+    // The shard has 171 of the 256 fragments that decode a stripe.
+    assert!(byte_count < shard_bytes * 256 / 171, "known issue journal-23: {byte_count} B");
+}
+
+#[test]
 fn a_disk_that_is_too_small_for_the_retained_segments_halts_no_server() {
     const FREE_BYTES: usize = 512 << 10;
     let mut federation = TestFederation::start_with_stripes(4, 4, STRIPE_ENTRY_COUNT);

@@ -172,6 +172,22 @@ fn a_joiner_without_idle_cpu_time_fetches_the_tables_at_once_also_after_a_restar
 }
 
 #[test]
+#[should_panic(expected = "known issue journal-16")]
+fn a_server_finds_its_stored_events_right_after_it_has_installed_a_snapshot() {
+    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
+    federation.seal_segments(2);
+    let entry = federation.read_log(JOINER).remove(0);
+    federation.network.stop(JOINER);
+    federation.seal_segments(20);
+    federation.drop_requests(is_backfill);
+    federation.network.start(JOINER);
+    assert!(federation.get_joiner_log().find_entry(&entry.get_id()).unwrap().is_some());
+    federation.wait_for_joiner();
+    let result = federation.get_joiner_log().find_entry(&entry.get_id());
+    assert!(result.is_ok(), "known issue journal-16: {result:?}");
+}
+
+#[test]
 fn a_joiner_executes_like_its_peers_and_calls_no_skipped_event_absent() {
     let mut federation = join_federation();
     let (log, entries) = (federation.get_joiner_log(), federation.read_log(0));

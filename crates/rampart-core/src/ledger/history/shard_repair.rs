@@ -521,6 +521,11 @@ fn advance_rebuild(
     Ok(match rebuild.advance(stores, &policy, inputs)? {
         RebuildProgress::Unfinished(rebuild) => Outcome::Rebuilding(rebuild),
         RebuildProgress::Complete => Outcome::Rebuilt(seal),
-        RebuildProgress::LostStripe(position) => Outcome::LostStripe(seal, position),
+        RebuildProgress::LostStripe(position) => {
+            if let Some(sealed) = stores.shards.read_sealed_table(&seal)? {
+                stores.shards.record_void_generations(&sealed, &policy)?;
+            }
+            Outcome::LostStripe(seal, position)
+        }
     })
 }

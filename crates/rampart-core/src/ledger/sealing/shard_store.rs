@@ -5,6 +5,7 @@
 //! for each stripe. The table gives their offsets, and verifies them. A shard with zeros for a lost
 //! stripe ends with one further byte.
 
+mod layout;
 mod other_generations;
 mod spares;
 

@@ -1,10 +1,11 @@
 //! Keeps a segment readable while its stored shard is not of the certified generation, as after a
 //! resume that voids an order (N5).
 
-use super::{ShardStore, StoredTable, format_name};
+use super::layout::derive_rows;
+use super::{ShardStore, StoredTable, format_name, parse_object_name};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::fragments::VerifiedFragments;
-use rampart_types::{BodyPolicy, Position, Seal, StripeRow};
+use rampart_types::{BodyPolicy, Position, Seal, StripeRow, encode};
 use std::{collections::BTreeSet, io};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,6 +39,16 @@ impl ShardStore {
 
     /// Stores the table of a new shard in the shard store. It precedes the commit of that shard.
     pub fn record_generation(&self, stored: &StoredTable, policy: &BodyPolicy) -> io::Result<()> {
+        self.add_record(stored.clone(), policy, stored.seal.generation)
+    }
+
+    /// Records a generation that derives from the orders of `policy` up to `last_order_position`.
+    fn add_record(
+        &self,
+        stored: StoredTable,
+        policy: &BodyPolicy,
+        last_order_position: Position,
+    ) -> io::Result<()> {
         let Seal { segment_index, generation, first_position, last_position, .. } = stored.seal;
         if generation == Position(0) {
             return Ok(());
@@ -49,9 +60,40 @@ impl ShardStore {
             other != generation && !matches!(self.read_indexes(segment_index, other), Ok(None))
         });
         let targets = policy.enacted.iter_targets(first_position..=last_position);
-        let order_positions = targets.map(|it| it.1).filter(|it| *it <= generation).collect();
-        list.records.push(GenerationRecord { stored: stored.clone(), order_positions });
+        let order_positions =
+            targets.map(|it| it.1).filter(|it| *it <= last_order_position).collect();
+        list.records.push(GenerationRecord { stored, order_positions });
         self.shards.write_value(&format_list_name(segment_index), &list)
+    }
+
+    /// Derives and records the tables of those shards of the segment of `sealed` that are of void orders,
+    /// and have no record because release 0.4.0 has written them. It lists the store.
+    pub fn record_void_generations(
+        &self,
+        sealed: &StoredTable,
+        policy: &BodyPolicy,
+    ) -> io::Result<()> {
+        let Seal { segment_index, first_position, last_position, .. } = sealed.seal;
+        let records = self.read_generation_list(segment_index)?.records;
+        let orders = policy.enacted.iter_targets(first_position..=last_position).map(|it| it.1);
+        let known_generations: BTreeSet<_> =
+            records.iter().map(|it| it.stored.seal.generation).chain(orders).collect();
+        for name in self.shards.list_objects(&format!("shard-{segment_index}-"))? {
+            if let Some((_, generation)) = parse_object_name("shard", &name)
+                && generation > Position(0)
+                && !known_generations.contains(&generation)
+                && let Some(indexes) = self.read_indexes(segment_index, generation)?
+                && let offset = encode(&indexes).len() as u64
+                && let Some(bytes) = self.shards.read_object(&name, offset..u64::MAX)?
+                && let Some(rows) = derive_rows(&sealed.table.rows, &indexes, &bytes)
+            {
+                let mut stored = sealed.clone();
+                (stored.seal.generation, stored.table.rows) = (generation, rows);
+                stored.seal.table_digest = stored.table.compute_digest();
+                self.add_record(stored, policy, sealed.seal.generation)?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps the table of a replaced generation under another name, because a resume may make that
