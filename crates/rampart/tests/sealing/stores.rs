@@ -122,6 +122,12 @@ fn an_export_verifies_follows_erasures_and_exposes_damage() {
     let url = format_url(&cluster, "export");
     restart_with(&mut cluster, 0, |config| config.export_url = Some(url.clone()));
     let position = save_post(&cluster);
+    // These bodies make the first stripe long enough for compression.
+    for _ in 0..4 {
+        let (url, body) = (cluster.get_url(0), "x".repeat(256));
+        let arguments = format!("submit --server {url} --key key.json --kind vote --body {body}");
+        run_rampart(cluster.get_directory(), &arguments).expect_success();
+    }
     register_accounts(&cluster, 10..1000);
     let (probe, directory) = (Probe::new(&cluster, 0), cluster.get_directory().to_owned());
     wait_for_seals(&probe, 3);
@@ -146,17 +152,13 @@ fn an_export_verifies_follows_erasures_and_exposes_damage() {
     let verifier = ReceiptVerifier::new(cluster.federation.clone()).unwrap();
     let (entries, _) = verifier.verify_page_with_stubs(&page.unwrap().body).unwrap();
     assert!(entries.len() == 64 && entries[position.0 as usize - 1].is_stub());
-    // Only the stripes with `seal` records are long enough for compression.
-    let fetch_compressed = |index: u64| {
-        let url = format!("{}/v1/stripes/{index}?offset=1", cluster.get_url(1));
-        let reply =
-            build_http_client(&url).get(&url).header("Accept-Encoding", "gzip").send().unwrap();
-        reply.headers().contains_key("Content-Encoding").then_some((index, reply))
-    };
-    let (index, reply) = (1..15).find_map(fetch_compressed).unwrap();
+    let stripe_url = format!("{}/v1/stripes/0?offset=1", cluster.get_url(1));
+    let request = build_http_client(&stripe_url).get(&stripe_url);
+    let reply = request.header("Accept-Encoding", "gzip").send().unwrap();
+    assert!(reply.headers().contains_key("Content-Encoding"));
     let page = borsh::from_reader(&mut flate2::read::GzDecoder::new(reply)).unwrap();
     let entries = verifier.verify_page(&page).unwrap();
-    assert_eq!((entries[0].position, entries.len()), (Position(64 * index + 2), 63));
+    assert_eq!((entries[0].position, entries.len()), (Position(2), 63));
     let paths = ["1?offset=64", "1?from=1", "x", "9007199254740992", "1000"];
     let statuses = paths.map(|path| probe.fetch_http_status(&format!("/v1/stripes/{path}")));
     assert_eq!(statuses, [400, 400, 400, 400, 404]);
