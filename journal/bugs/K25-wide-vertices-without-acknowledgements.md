@@ -25,3 +25,16 @@ the p99 from 5.7 to 3.8 s, and it passed the test of K30. It is not kept, becaus
 `slow_rounds_and_a_third_of_faulty_relays_…` with 5.3 s and `servers_that_are_short_of_cpu_time_…` with 5.5 s.
 
 **Later.** 400 real servers at `b594571` had a p99.9 of 4.1 s under this attack, and refused 0.01%. Only the model that is short of packets still shows it.
+
+**Duplicates.** About 3,000 of 14,000 admitted events were ordered twice. Honest relays are avoided for a few rounds in this overload, and their origins took back even the forwards that a quorum had acknowledged. Means of the model's seeds:
+
+| Change | Seeds | Refused | p99 | Ordered twice |
+|---|---|---|---|---|
+| Release 0.4.0 | 12 | 27.0% | 7.0 s | Not counted |
+| Before | 12 | 28.7% | 7.1 s | 3,000 |
+| An avoided relay keeps acknowledged forwards | 12 | 27.7% | 6.5 s | 2,500 |
+| It keeps proposed forwards (chosen) | 12; 24 | 24.6; 26.8% | 5.9; 6.2 s | 1,800 |
+| It keeps all forwards | 24 | 27.7% | 6.3 s | 1,600 |
+| Proposed forwards, and [held-01's rule](held-01-futile-wait.md) only in timely rounds (chosen) | 24 | 24.6% | 6.2 s | 1,800 |
+
+The first chosen change also lowers K30's p99 from 7.6 to 6.9 s. It adds 0.1 to 0.2 s to the p99.9 under `withhold-in-turn` and `reveal-to-one`, and nothing under `future-vertices` (six seeds of 31 servers).
