@@ -16,7 +16,7 @@ One file for each bug, named by its ID. Open ones are in the README's [known iss
 | `simulate --seeds 130000000..130100000` | `c160628` | 99,999 runs pass. Seed 130045270 is seed-06, an error of the checker |
 | `simulate --seeds 132000000..132100000` | `2133c58` | All 100,000 runs pass |
 | `simulate-wide-area --servers 400 --rate 30000 --round-interval-ms 200 --seconds 5`, without faults | `e8f408a`, `be5f392`, `93fe9f3`, `e392569`, `ed6aad5` | A prediction: p50 1.32 s, p99 1.72 s, none refused |
-| 100 processes under load | `ed6aad5` | See [the benchmarks](../../docs/benchmarks.md#comparison-with-release-020) |
+| 100 processes under load | `ed6aad5` | See [the benchmarks](../earlier-figures.md#comparison-with-release-020) |
 | 100 processes, 5,000 events a second for 25 s, one run | `22569fe` | All 124,724 events saved, and no violation |
 | The same, three runs alternating with `3138a72`, on a busy host | `ce8f169` | All saved, and no violation. p50 865, 1,047 and 1,061 ms against 885, 806 and 953; p99 1,552, 1,680 and 1,768 ms against 1,512, 1,403 and 1,555 |
 | An independent checker of clients' requests under faults, on 4, 7, 10 and 100 processes | `ed6aad5` | No violation in five runs. It checks safety and recovery, not the 5 s |
