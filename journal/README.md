@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Day proof retention](day-proof-retention.md)
 - [Development clusters](development-clusters.md)
 - [Feed cursors: a tree head instead of a position](feed-cursor.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Filters use columns for each stripe and postings for each segment](filters.md)
 - [Flooders with faster links, and the onset of missing acknowledgements](downlink-floods.md)
 - [Floods beside a server that is short of CPU time](floods-on-slow-hosts.md)
