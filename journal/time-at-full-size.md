@@ -82,8 +82,8 @@ It hedges to `f` servers as real clients do, which is harsher on 0.4.0 than that
 The columns up to 90% cover only the saved events. About 1,000 checks failed in each run of 1,000 servers, and 42 in the slow crash of 0.4.0. The listed ones are servers that were behind or unreachable at the end.
 
 † **An error in the script started the first run of each batch 13 to 25 s late,** and those were runs of the new code. In the slow crash, the first round came 7 s into the load, and 36% of the first 10 s were refused.
-The backlog was gone only at the crash, so that row starts there for both builds. In the flood, the load began before the servers had started. They made no round in its first 10 s, 60% were refused, and 267 checks failed; In the model of 64 servers, rounds start beside flooders as soon as a quorum has started.
-the start beside 133 liars was not traced. The 1,000 servers had 24 s of warm-up instead of 42, and `bad-shares` had 7 s. The budget allowed no repetition.
+The backlog was gone only at the crash, so that row starts there for both builds. In the flood, the load began before the servers had started. They made no round in its first 10 s, 60% were refused, and 267 checks failed;
+the start beside 133 liars was not traced. In the model of 64 servers, rounds start beside flooders once the late servers have started. The 1,000 servers had 24 s of warm-up instead of 42, and `bad-shares` had 7 s. The budget allowed no repetition.
 
 | The median honest server of the new code, as a share of the time | No fault | 133 crashed | The same, slow | `reveal-to-one`, slow | `bad-shares` | 1,000 |
 |---|---|---|---|---|---|---|
