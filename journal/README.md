@@ -4,7 +4,7 @@ Each file records one design decision: the problem, the options with their numbe
 [bugs](bugs) has one file for each bug.
 
 - [A mirror is the ledger with HTTP in place of peer links](mirrors.md)
-- [A server that cannot confirm its log serves no entries](unconfirmed-reads.md)
+- [Reads of a server that may have missed an erasure order](unconfirmed-reads.md)
 - [A stall must not feed itself](retried-events.md)
 - [A switch replaces only the consensus machine, and repeats the start-up handshake](switch.md)
 - [Accounts in memory](account-tables.md)

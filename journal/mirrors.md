@@ -37,5 +37,4 @@ The download's time includes the start, and the upstreams' time includes their i
 
 ## Open
 
-- A mirror of one upstream that sent an invalid entry stops for the 10 minutes of the ban.
 - A mirror keeps a replay set and computes the day's chain, as a member does. Dropping the set is unmeasured.

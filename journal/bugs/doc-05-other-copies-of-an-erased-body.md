@@ -6,7 +6,7 @@
 | Copy | Cause | Fix | Test |
 |---|---|---|---|
 | A follower's write-ahead log | The manual was wrong: a follower starts a group commit at each check for a stall | None needed | `an_erased_body_leaves_the_write_ahead_log_of_a_follower` |
-| A removed server's segments | It stopped downloading the log, although it keeps its links for 30 days | With a policy it continues. Without links it [serves no entries](../unconfirmed-reads.md) | `an_erased_body_leaves_the_disk_of_a_removed_server` |
+| A removed server's segments | It stopped downloading the log, although it keeps its links for 30 days | With a policy it continues. | `an_erased_body_leaves_the_disk_of_a_removed_server` |
 | Its write-ahead log | Only the next DAG replaced the records of the last one | With a policy, a server that has left replaces them as a member does, and that write truncates the old files | The same |
 | `archived-*` | They can hold the only copy of voided receipts, so they were only reported | The body is overwritten in place | `only_erased_bodies_in_archived_files_change_also_across_the_end_of_a_step` |
 

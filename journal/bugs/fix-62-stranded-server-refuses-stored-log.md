@@ -7,4 +7,3 @@
 - **Rejected:** the number of peers alone. A saturated link can lose them for a moment, and a connected peer may lack the entries.
 - **Test:** `a_mirror_whose_download_has_lost_its_upstream_serves_its_stored_log`.
 - **Cost:** such a server serves the bodies of orders that it has yet to download, like any other that no peer can update.
-- **Since:** that cost broke E4. With a policy such a server [refuses again](../unconfirmed-reads.md), unless its operator sets `api_serves_unconfirmed_log`, and the test checks both. The rule above remains for a server that knows no policy.

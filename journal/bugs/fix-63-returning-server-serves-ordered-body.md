@@ -7,5 +7,5 @@
 - **A mistake on the way:** those 10 s never ended on a mirror that follows a minority of its upstreams. It now serves reads once it has what all connected upstreams had 60 s ago.
 - **Rejected:** refusing all reads during a download. Federations without a policy would lose those reads for nothing. A wait of 2 s for the answer was too short behind a download at 20 kB/s.
 - **Tests:** `a_downloading_mirror_serves_its_log_unless_a_policy_was_set_in_its_absence`, and an assertion in `a_download_that_outlasts_its_snapshot_keeps_its_chunks`.
-- **Still open:** a server that knows no policy serves its stored log after its first seconds. The first answer about the chain counts, so a lagging or lying peer opens the reads until another's transition arrives.
+- **Still open:** after its first seconds, a server serves its stored log until a peer shows it a later certificate. The first answer about the chain counts, so a lagging or lying peer opens the reads until another's transition arrives.
 - **Cost:** without a policy, a lagging server delays its first read by a round trip, which a download can stretch to 10 s and then a 503, and a start without peers delays reads for up to 2 s. With a policy, a server that catches up with a federation without a quorum refuses reads for those 10 s. The request exists in 0.4.0, so no format or protocol changes.

@@ -124,10 +124,6 @@ pub struct Config {
     /// The accounts whose new events this server refuses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub api_refused_accounts: BTreeSet<rampart_types::AccountKey>,
-    /// Keeps serving entries while the server cannot confirm that it has all erasure orders. It is off
-    /// because the body of a missed order is then served; set it to read a halted or isolated server.
-    /// See `journal/unconfirmed-reads.md`.
-    pub api_serves_unconfirmed_log: Option<bool>,
     /// Overrides [`VotePolicy::absent_days`].
     pub vote_absent_days: Option<u64>,
     /// Overrides [`VotePolicy::version_percent`].
@@ -229,7 +225,6 @@ impl Config {
             api_account_bytes_per_second: None,
             api_quota_exempt_body_bytes: None,
             api_refused_accounts: BTreeSet::new(),
-            api_serves_unconfirmed_log: None,
             vote_absent_days: None,
             vote_version_percent: None,
             vote_with: BTreeSet::new(),
@@ -532,11 +527,6 @@ const KEY_DESCRIPTIONS: &[(&str, &str, &str)] = &[
         "For benchmarks: bodies up to this size count toward neither quota. Default: all count.",
     ),
     ("api_refused_accounts", "[]", "The hex keys of accounts whose events this server refuses."),
-    (
-        "api_serves_unconfirmed_log",
-        "false",
-        "Serve entries while halted or cut off, although an erasure order may be missing.",
-    ),
     (
         "shard_store_url",
         "\"file:///mnt/shards\"",

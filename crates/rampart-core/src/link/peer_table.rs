@@ -107,9 +107,20 @@ impl PeerTable {
     /// Ignores `peer` for [`BAN_DURATION`], for which the driver closes its link. Its
     /// vertices remain available through other peers.
     pub fn ban(&mut self, peer: ServerIndex, reason: &dyn std::fmt::Display, now: Timestamp) {
-        self.banned_until.insert(peer, now + BAN_DURATION);
+        self.ban_for(peer, reason, now, BAN_DURATION);
+    }
+
+    /// Like [`Self::ban`], for `duration`.
+    pub fn ban_for(
+        &mut self,
+        peer: ServerIndex,
+        reason: &dyn std::fmt::Display,
+        now: Timestamp,
+        duration: Duration,
+    ) {
+        self.banned_until.insert(peer, now + duration);
         if self.banned.insert(peer) {
-            tracing::warn!(%peer, %reason, "ignoring a faulty peer for {BAN_DURATION:?}");
+            tracing::warn!(%peer, %reason, "ignoring a faulty peer for {duration:?}");
         }
     }
 

@@ -20,3 +20,8 @@ pub enum SyncReply {
     /// Answers a message. `None` if the message needs no reply.
     Message(Option<LedgerMessage>),
 }
+
+impl SyncReply {
+    /// The `staleness_ms` of a server that refuses reads until it has downloaded the erasure orders.
+    pub const DOWNLOADING_STALENESS_MS: u64 = u64::MAX;
+}

@@ -1,4 +1,4 @@
-//! Keeps a server that may have missed an erasure order from serving bodies (E4).
+//! Keeps a server from serving bodies while it fetches the erasure orders that it has missed (E4).
 
 use super::Api;
 use crate::{ServerHandle, read_clock};
@@ -44,80 +44,79 @@ pub(super) async fn confirm_log(handle: &ServerHandle) {
     }
 }
 
-/// Delays or refuses a read of bodies, unless the server has all orders up to [`MAX_ORDER_DELAY`] ago.
+/// Returns whether catch-up has recently made progress, so that the server will learn of later orders.
+fn is_downloading(handle: &ServerHandle) -> bool {
+    let status = handle.get_ledger_status();
+    // A download continues between two targets, and a saturated link can lose all peers briefly.
+    let has_source = handle.count_peers().connected_count > 0 && status.catch_up_target.is_some();
+    let inactivity_timeout = if has_source { MAX_ORDER_DELAY } else { FIRST_CONTACT_TIMEOUT };
+    handle.get_control_state().is_some()
+        && status.download_progress_at.is_some_and(|time| read_clock() < time + inactivity_timeout)
+}
+
+/// Returns whether the server refuses reads for its own download. Its mirrors then refuse them too, but
+/// pass on only their own downloads, so that a cycle of mirrors cannot refuse for ever.
+pub(super) fn is_downloading_orders(handle: &ServerHandle) -> bool {
+    handle.get_halt_reason().is_none()
+        && !is_confirmed_within(handle, MAX_ORDER_DELAY)
+        && may_have_policy(handle)
+        && is_downloading(handle)
+}
+
+/// Delays or refuses a read of bodies while the server is about to learn of the orders that it has
+/// missed. A server that no peer can update serves its stored log.
 pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
     let (handle, requested_at) = (&api.handle, Instant::now());
-    while handle.get_config().api_serves_unconfirmed_log != Some(true)
-        && !(is_confirmed_within(handle, MAX_ORDER_DELAY) && handle.get_control_state().is_some())
-    {
+    loop {
+        let has_state = handle.get_control_state().is_some();
+        if handle.get_halt_reason().is_some()
+            || has_state && is_confirmed_within(handle, MAX_ORDER_DELAY)
+        {
+            return Ok(());
+        }
         // The chain is read second, so that it includes all that the status confirms.
         let chain_confirmed_at = handle.get_ledger_status().chain_confirmed_at;
-        if !may_have_policy(handle) {
-            if let Some(result) = check_chain(api, chain_confirmed_at, requested_at) {
-                return result;
-            }
-        } else if Instant::now() >= api.started_at + FIRST_CONTACT_TIMEOUT
-            || handle.get_halt_reason().is_some() && handle.0.inboxes.ledger.is_closed()
-        {
-            return Err(build_refusal());
+        let mut is_behind = is_downloading(handle);
+        let deadline = if !has_state || may_have_policy(handle) {
+            is_behind |= handle.0.upstreams.table.lock().are_upstreams_downloading();
+            api.started_at + FIRST_CONTACT_TIMEOUT
+        } else if check_chain(api, chain_confirmed_at) {
+            return Ok(());
+        } else if is_behind {
+            // The answer queues behind the download's replies.
+            requested_at + FIRST_CONTACT_TIMEOUT
+        } else {
+            api.started_at + FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY
+        };
+        if Instant::now() >= deadline {
+            let message = "this server is downloading the log, which may have erasure orders";
+            return match is_behind {
+                true => Err(ErrorReply::new(ErrorCode::Unavailable, message)),
+                false => Ok(()),
+            };
         }
         sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
-fn build_refusal() -> ErrorReply {
-    let message = "this server cannot confirm that its log has all erasure orders; ask another \
-                   server, or set api_serves_unconfirmed_log on this one";
-    ErrorReply::new(ErrorCode::Unavailable, message)
-}
-
-/// Returns whether the log has an erasure policy, or a later transition of the chain changes it.
+/// Returns whether the restored state has an erasure policy, or a later transition of the chain changes it.
 fn may_have_policy(handle: &ServerHandle) -> bool {
-    let (has_policy, number) = match handle.get_control_state() {
-        Some(state) => (state.get_erasure_policy().is_some(), state.get_configuration().number),
-        None => {
-            (!handle.get_federation().get_parameters().erasure_keys.is_empty(), Default::default())
-        }
+    let (Some(state), chain) = (handle.get_control_state(), handle.get_chain()) else {
+        return false;
     };
-    let chain = handle.get_chain();
-    let transitions = chain.list_transitions_after(number);
+    let transitions = chain.list_transitions_after(state.get_configuration().number);
     let mut names = transitions.iter().flat_map(|it| it.change.parameters.keys());
-    has_policy || names.any(|it| it.starts_with(ERASURE_POLICY_PREFIX))
+    state.get_erasure_policy().is_some() || names.any(|it| it.starts_with(ERASURE_POLICY_PREFIX))
 }
 
-/// Asks the peers of a server without a policy whether one was set in its absence. Returns the result
-/// of the read, or `None` if it must wait. A server that no peer answers serves its stored log.
-fn check_chain(
-    api: &Api,
-    confirmed_at: Option<Timestamp>,
-    requested_at: Instant,
-) -> Option<Result<(), ErrorReply>> {
-    let (handle, now) = (&api.handle, read_clock());
-    if handle.get_halt_reason().is_some() {
-        return Some(Ok(()));
-    }
-    // The ledger publishes its chain before the control state.
-    if handle.get_control_state().is_none() {
-        return (Instant::now() >= api.started_at + FIRST_CONTACT_TIMEOUT).then_some(Ok(()));
-    }
-    let (status, has_peers) =
-        (handle.get_ledger_status(), handle.count_peers().connected_count > 0);
+/// Returns whether a peer's answer at `confirmed_at` still shows that no policy was set. Renews it in time.
+fn check_chain(api: &Api, confirmed_at: Option<Timestamp>) -> bool {
+    let (has_peers, now) = (api.handle.count_peers().connected_count > 0, read_clock());
     let age = confirmed_at.map(|time| now.saturating_sub(time));
     let mut next_check_at = api.next_chain_check_at.lock();
     if has_peers && age.is_none_or(|age| age > MAX_ORDER_DELAY / 2) && now >= *next_check_at {
         *next_check_at = now + CHECK_INTERVAL;
-        handle.0.inboxes.ledger.push(LedgerInput::CheckChain.into());
+        api.handle.0.inboxes.ledger.push(LedgerInput::CheckChain.into());
     }
-    // A download continues between two targets, and a saturated link can lose all peers briefly.
-    let has_source = has_peers && status.catch_up_target.is_some();
-    let inactivity_timeout = if has_source { MAX_ORDER_DELAY } else { FIRST_CONTACT_TIMEOUT };
-    if age.is_some_and(|age| age <= MAX_ORDER_DELAY) {
-        Some(Ok(()))
-    } else if status.download_progress_at.is_some_and(|time| now < time + inactivity_timeout) {
-        // The answer queues behind the download's replies.
-        (Instant::now() >= requested_at + FIRST_CONTACT_TIMEOUT).then(|| Err(build_refusal()))
-    } else {
-        (Instant::now() >= api.started_at + FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY).then_some(Ok(()))
-    }
+    age.is_some_and(|age| age <= MAX_ORDER_DELAY)
 }

@@ -98,7 +98,10 @@ async fn wait_for_head(api: &Api, position: Position, wait: Duration) -> reply::
         ServerState::Current => snapshot.get_staleness(),
         _ => confirmed_at.map(|time| crate::read_clock().saturating_sub(time)),
     };
-    let staleness_ms = staleness.map(|staleness| staleness.as_millis() as u64 + 1);
+    let staleness_ms = match order_gate::is_downloading_orders(&api.handle) {
+        true => Some(SyncReply::DOWNLOADING_STALENESS_MS),
+        false => staleness.map(|staleness| staleness.as_millis() as u64 + 1),
+    };
     let certificate = snapshot.certificate.as_deref().cloned().map(Box::new);
     let body = encode(&SyncReply::Head { certificate, staleness_ms, wait_ms });
     reply::build_reply(label, SYNC_MEDIA_TYPE, body)

@@ -3,7 +3,7 @@
 use crate::ServerHandle;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::{DataRequest, Envelope, LedgerMessage, Message, SyncReply};
-use rampart_types::{Position, ServerIndex};
+use rampart_types::{CommitCertificate, Epoch, Position, ServerIndex};
 use std::time::Duration;
 
 /// Frees the permit of a reply that never ends. The ledger has asked another upstream long before.
@@ -32,13 +32,27 @@ async fn send_message(handle: ServerHandle, peer: ServerIndex, message: LedgerMe
         LedgerMessage::Request(request) => Some(LedgerMessage::Refusal(request)),
         _ => None,
     };
-    // No other message may reach the ledger, because an upstream is not the member of its index.
-    let is_reply = |reply: &LedgerMessage| {
-        reply.get_answered_request().is_some()
-            || matches!(reply, LedgerMessage::Unavailable(_) | LedgerMessage::PrefixProof(_))
-    };
-    if let Some(message) = fetch_reply(&handle, peer, &message).await.filter(is_reply).or(refusal) {
+    let (reply, epoch) =
+        (fetch_reply(&handle, peer, &message).await, handle.get_federation().epoch);
+    if let Some(message) = reply.filter(|it| is_usable_reply(it, epoch)).or(refusal) {
         handle.0.inboxes.ledger.push(LedgerInput::Message { sender: peer, message }.into());
+    }
+}
+
+/// Only replies may reach the ledger, because an upstream is not the member of its index. One of a later
+/// epoch than `own_epoch` would get its sender excluded, while the polls restart the mirror in that epoch.
+fn is_usable_reply(reply: &LedgerMessage, own_epoch: Epoch) -> bool {
+    let is_known = |it: &CommitCertificate| it.checkpoint.commit_index.get_epoch() <= own_epoch;
+    match reply {
+        LedgerMessage::Head(state) | LedgerMessage::SealingState(state) => {
+            is_known(&state.certificate)
+        }
+        LedgerMessage::Entries { chunk, .. } | LedgerMessage::OldEntries { chunk, .. } => {
+            is_known(&chunk.state.certificate)
+                && chunk.epoch_proof.iter().all(|it| is_known(&it.certificate))
+        }
+        LedgerMessage::Unavailable(_) | LedgerMessage::PrefixProof(_) => true,
+        _ => reply.get_answered_request().is_some(),
     }
 }
 

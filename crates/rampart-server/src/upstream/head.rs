@@ -7,7 +7,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::{LedgerRequest, SyncReply};
-use rampart_core::{LinkEvent, Timestamp};
+use rampart_core::{LinkEvent, Timestamp, link::Backoff};
 use rampart_types::{
     Checkpoint, CommitCertificate, ConfigurationChain, Epoch, Position, ServerIndex,
 };
@@ -21,8 +21,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// signature check and an fsync, and only small federations commit more often.
 const MIN_TARGET_INTERVAL: Duration = Duration::from_millis(40);
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause after an invalid certificate.
-const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
+/// The first pause after an invalid certificate. It doubles with each consecutive one.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(2);
 
 /// Orders the certificates that are worth a download. An empty commit is not.
 type TargetKey = (Epoch, Position);
@@ -49,8 +49,8 @@ impl Target {
     }
 }
 
-/// Why a poll has failed, and the pause before the next one.
-struct PollError(String, Duration);
+/// Why a poll has failed, and whether its reply had an invalid certificate.
+struct PollError(String, bool);
 
 /// A resume that a valid certificate has shown (R6).
 #[derive(Clone, Copy)]
@@ -105,7 +105,7 @@ impl Poller<'_> {
     async fn poll_upstream(&self, index: usize) {
         let (handle, upstreams) = (self.handle, &self.handle.0.upstreams);
         let url = upstreams.servers[index].client.get_url();
-        let (mut is_connected, mut has_failed) = (false, false);
+        let (mut is_connected, mut has_failed, mut backoff) = (false, false, Backoff::default());
         while handle.uses_upstreams() && self.resume.lock().is_none() {
             let started_at = Instant::now();
             match self.fetch_head(index, is_connected).await {
@@ -113,10 +113,14 @@ impl Poller<'_> {
                     if !std::mem::replace(&mut is_connected, true) {
                         tracing::info!(url, "connected to an upstream");
                     }
-                    has_failed = false;
+                    (has_failed, backoff) = (false, Backoff::default());
                     sleep_until(started_at + MIN_TARGET_INTERVAL).await;
                 }
-                Err(PollError(error, pause)) => {
+                Err(PollError(error, is_invalid)) => {
+                    let pause = match is_invalid {
+                        true => backoff.take_delay(EXCLUSION_DURATION),
+                        false => ERROR_RETRY_INTERVAL,
+                    };
                     if !std::mem::replace(&mut has_failed, true) {
                         tracing::warn!(url, error, "an upstream has failed");
                     }
@@ -139,9 +143,9 @@ impl Poller<'_> {
         let query = (from, if is_connected { POLL_WAIT } else { Duration::ZERO });
         let sent_at = read_clock();
         let reply = (upstreams.servers[index].exchange_message(query, None, POLL_TIMEOUT).await)
-            .map_err(|error| PollError(error, ERROR_RETRY_INTERVAL))?;
+            .map_err(|error| PollError(error, false))?;
         let SyncReply::Head { certificate, staleness_ms, wait_ms } = reply.body else {
-            return Err(PollError("the reply has no head".into(), ERROR_RETRY_INTERVAL));
+            return Err(PollError("the reply has no head".into(), false));
         };
         let now = read_clock();
         // The upstream replied no earlier than this.
@@ -172,6 +176,7 @@ impl Poller<'_> {
         let mut table = upstreams.table.lock();
         // The positions of another federation, of retired members or of another epoch must confirm nothing.
         table.record_reply(index, reply.label, complete_until.filter(|_| is_same_log), now);
+        table.set_downloading(index, staleness_ms == Some(SyncReply::DOWNLOADING_STALENESS_MS));
         if has_unknown_signers {
             table.record_unknown_signers(index);
         }
@@ -190,7 +195,7 @@ impl Poller<'_> {
         let (chain, own_epoch) = (handle.get_chain(), handle.get_federation().epoch);
         if epoch < own_epoch {
             let error = format!("it is in epoch {epoch}; expected epoch {own_epoch}");
-            return Err(PollError(error, ERROR_RETRY_INTERVAL));
+            return Err(PollError(error, false));
         }
         // Once the log is in that epoch, the ledger compares the chain with it.
         if epoch <= chain.get_latest_epoch() || self.get_stored_epoch() >= Some(epoch) {
@@ -223,7 +228,7 @@ impl Poller<'_> {
             self.resume.lock().get_or_insert(Resume::Unproven(transition));
         }
         let error = format!("its log of epoch {epoch} lacks a change of the configuration");
-        Err(PollError(error, ERROR_RETRY_INTERVAL))
+        Err(PollError(error, false))
     }
 
     /// Verifies `certificate` and makes it the ledger's target, unless that has its entries.
@@ -268,7 +273,7 @@ impl Poller<'_> {
         };
         self.handle.0.workers.run_job(verify).await.map_err(|error| {
             let message = format!("its certificate is not valid in this federation: {error}");
-            PollError(message, EXCLUSION_DURATION)
+            PollError(message, true)
         })
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct UpstreamState {
     confirmed_at: Option<Timestamp>,
     /// Like `confirmed_at`, but also counts the replies that are not `current`.
     reached_at: Option<Timestamp>,
+    /// Whether its last reply said that it is downloading erasure orders.
+    is_downloading: bool,
     /// When it last lost a relayed event, or did not answer a submission.
     relay_failed_at: Option<Timestamp>,
 }
@@ -115,6 +117,16 @@ impl UpstreamTable {
         let mut times: Vec<_> = self.states.iter().map(|state| state.reached_at).collect();
         times.sort_unstable();
         times.into_iter().nth_back(self.count_upstreams().connected_count.saturating_sub(1) / 2)?
+    }
+
+    pub(super) fn set_downloading(&mut self, index: usize, is_downloading: bool) {
+        self.states[index].is_downloading = is_downloading;
+    }
+
+    /// Returns whether some upstream is connected, and all such are downloading erasure orders.
+    pub fn are_upstreams_downloading(&self) -> bool {
+        let mut states = self.states.iter().filter(|it| it.label.is_some()).peekable();
+        states.peek().is_some() && states.all(|it| it.is_downloading)
     }
 
     pub(super) fn record_relay_failure(&mut self, index: usize, now: Timestamp) {

@@ -3,11 +3,11 @@
 use super::reply_delays::ReplyDelays;
 use crate::ledger::LedgerConfig;
 use crate::ledger::effects::Effects;
-use crate::link::{PeerTable, RequestPolicy, RequestTracker};
+use crate::link::{Backoff, PeerTable, RequestPolicy, RequestTracker};
 use crate::protocol::{DataRequest, LedgerMessage, MAX_CHUNK_BYTES};
 use crate::{LinkEvent, Timestamp};
 use rampart_types::{Committee, ServerIndex, ServerSet};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The smallest chunk, unless the configured size is less. Each one costs a certificate check.
@@ -21,6 +21,10 @@ const MIN_CHUNKS_PER_WINDOW: usize = 24;
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
 /// The time beyond a round trip after which a follower also asks another source for a range (Y3).
 const FOLLOWER_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// A mirror may have no other source, so its first exclusion of an upstream is short. Later ones double.
+const FIRST_UPSTREAM_EXCLUSION: Duration = Duration::from_secs(2);
+/// The time without an exclusion after which the next one is short again.
+const UPSTREAM_BACKOFF_RETENTION: Duration = Duration::from_secs(600);
 
 /// The requests of one class share a limit and a ranking of the sources. So data that no peer has
 /// can neither take the download's requests nor spoil its ranking.
@@ -73,6 +77,8 @@ pub(in crate::ledger) struct Sources {
     /// The arrival times and sizes of the replies in the window.
     recent_replies: VecDeque<(Timestamp, usize)>,
     newly_excluded_peers: ServerSet,
+    /// For each upstream of a mirror: when it was last excluded, and the factor of the next exclusion.
+    upstream_backoffs: BTreeMap<ServerIndex, (Timestamp, Backoff)>,
     /// Whether the download uses [`FOLLOWER_HEDGE_DELAY`]. The first source's late reply still counts.
     pub(super) hedges_early: bool,
     /// Whether the download never ends, so that its requests rotate over many sources.
@@ -104,6 +110,7 @@ impl Sources {
             are_replies_slow: false,
             recent_replies: VecDeque::new(),
             newly_excluded_peers: ServerSet::EMPTY,
+            upstream_backoffs: BTreeMap::new(),
             hedges_early: false,
             is_follower: false,
             members: committee.iter().collect(),
@@ -224,7 +231,15 @@ impl Sources {
         effects: &mut Effects,
     ) {
         effects.counters.invalid_reply_count += 1;
-        self.peers.ban(peer, cause, effects.now);
+        let now = effects.now;
+        if !self.is_mirror() {
+            self.peers.ban(peer, cause, now);
+        } else if !self.peers.is_banned(peer) {
+            self.upstream_backoffs.retain(|_, (time, _)| now < *time + UPSTREAM_BACKOFF_RETENTION);
+            let (excluded_at, backoff) = self.upstream_backoffs.entry(peer).or_default();
+            *excluded_at = now;
+            self.peers.ban_for(peer, cause, now, backoff.take_delay(FIRST_UPSTREAM_EXCLUSION));
+        }
         self.newly_excluded_peers.insert(peer);
     }
 
@@ -322,6 +337,26 @@ impl Sources {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mirror_asks_its_upstream_again_after_exclusions_that_double() {
+        let config = LedgerConfig { upstream_count: Some(1), ..LedgerConfig::default() };
+        let mut sources = Sources::new(Committee::new(1).unwrap(), &config, 0);
+        let (upstream, mut effects) = (ServerIndex(0), Effects::default());
+        sources.handle_link(upstream, LinkEvent::Connected);
+        let measure_exclusion = |pause_seconds| {
+            effects.now += Duration::from_secs(pause_seconds);
+            let started_at = effects.now;
+            // Several replies can be in flight.
+            (0..3).for_each(|_| sources.exclude_peer(upstream, &"invalid entry", &mut effects));
+            while sources.get_reachable().is_empty() {
+                effects.now += Duration::from_secs(1);
+                sources.send_requests(&mut effects);
+            }
+            (effects.now - started_at).as_secs()
+        };
+        assert_eq!([0, 0, 0, 0, 0, 0, 0, 600].map(measure_exclusion), [2, 4, 8, 16, 32, 64, 64, 2]);
+    }
 
     #[test]
     fn a_stub_needs_the_weak_quorum_of_the_newest_members_or_all_upstream_servers() {
