@@ -58,6 +58,7 @@ function checkTimeout(timeoutMs: number): void {
 export class Client {
   private readonly servers: ServerList;
   private readonly positionTracker: PositionTracker;
+  private matchReader?: MatchReader;
   /** For each `timeoutMs`, the unsent submission that concurrent calls of `submitEvent` share. */
   private readonly openBatches = new Map<number, { submission: Submission; send: () => void }>();
 
@@ -214,7 +215,7 @@ export class Client {
    * Throws a `RollbackError` if the log of `query.cursor` was rolled back. An `ApiError` after the first page, such as `history_pruned`, has the `matches` so far.
    */
   fetchEntries(query: EntryQuery): Promise<Matches> {
-    return new MatchReader(this.federation, this.servers, this.positionTracker).fetchEntries(query);
+    return (this.matchReader ??= new MatchReader(this.federation, this.servers, this.positionTracker)).fetchEntries(query);
   }
 
   /** Returns a registered account as one `current` server reports it. The API has no proof for it. */

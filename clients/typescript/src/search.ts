@@ -31,7 +31,7 @@ export interface EntryQuery {
   limit?: number;
   /** Whether an ascending read at the end of the log waits briefly for a match. */
   isWaiting?: boolean;
-  /** The `cursor` of the read that this one continues. It reveals a rollback since then. */
+  /** The `cursor` of the read that this one continues. It reveals a rollback since then. The default is the one with which this client has returned `from`, if it remembers one. */
   cursor?: string;
 }
 
@@ -46,15 +46,38 @@ export interface Matches {
   cursor?: string;
 }
 
+const MAX_RECENT_CURSOR_COUNT = 4096;
+
+/** Identifies an ascending read that continues at `from`. Position 1 continues no entry, and is where a caller starts again after a rollback. */
+function formatReadKey({ account, kind, verdict, day, bodyPrefix, order }: EntryQuery, from = 1): string | undefined {
+  return order === "desc" || from <= 1 ? undefined : [from, account, kind, verdict, day, bodyPrefix].join();
+}
+
 /** Reads the pages of queries, with failover. Only the first page of a read waits for a poll of all servers. */
 export class MatchReader {
+  /** The cursors of the latest ascending reads by {@link formatReadKey}, the newest last. */
+  private readonly recentCursors = new Map<string, string>();
+
   constructor(
     private readonly federation: Federation,
     private readonly servers: ServerList,
     private readonly positionTracker: PositionTracker,
   ) {}
 
-  async fetchEntries(firstQuery: EntryQuery): Promise<Matches> {
+  /** A read that continues at `next` notices a rollback also if its caller passes no cursor. */
+  async fetchEntries(query: EntryQuery): Promise<Matches> {
+    const { recentCursors } = this;
+    const matches = await this.fetchPages({ ...query, cursor: query.cursor ?? recentCursors.get(formatReadKey(query, query.from) ?? "") });
+    const key = formatReadKey(query, matches.next);
+    if (key !== undefined && matches.cursor !== undefined) {
+      recentCursors.delete(key);
+      recentCursors.set(key, matches.cursor);
+      if (recentCursors.size > MAX_RECENT_CURSOR_COUNT) recentCursors.delete(recentCursors.keys().next().value!);
+    }
+    return matches;
+  }
+
+  private async fetchPages(firstQuery: EntryQuery): Promise<Matches> {
     const { limit = 100, account } = firstQuery;
     if (!Number.isSafeInteger(limit) || limit < 1) throw new RangeError(`limit is ${describeValue(limit)}; expected a positive integer`);
     if (account !== undefined) defineHex(32).parse(account, "account");

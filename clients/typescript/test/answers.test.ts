@@ -27,6 +27,17 @@ test("a filtered read reports a rollback of the log that it continues", TEST_OPT
   assert.match(matches.cursor!, /^v1\.8\.1\./);
 });
 
+test("a client that continues at its own next reports a rollback without a cursor", TEST_OPTIONS, async (context) => {
+  let branch = founders.addPosts("old", 3);
+  const client = await connectClient(context, [serveBranch(() => branch)]);
+  const { next } = await client.fetchEntries({ kind: "post" });
+  branch = founders.startEpoch(1).addPosts("new", 5);
+  for (let attempt = 0; attempt < 2; attempt++) await assert.rejects(client.fetchEntries({ kind: "post", from: next }), { name: "RollbackError" });
+  // A new read from the start reaches the same `next` in the new log.
+  assert.equal((await client.fetchEntries({ kind: "post", limit: 6 })).next, next);
+  assert.equal((await client.fetchEntries({ kind: "post", from: next })).entries.length, 2);
+});
+
 test("one server cannot omit a match, even if no other answers the filter", TEST_OPTIONS, async (context) => {
   const branch = founders.addEvent(signEvent("moderation", "ban", 0)).addPosts("later", 1);
   const omitMatches: RequestListener = (request, response) => serveBranch(branch)(Object.assign(request, { url: request.url!.replace("kind=moderation", "kind=vote") }), response);

@@ -71,6 +71,7 @@ pub struct FederationClient {
     pub(crate) poll_lock: Arc<futures::lock::Mutex<()>>,
     pub(crate) chain_state: Arc<ChainState>,
     pub(crate) signer_claims: Arc<Mutex<SignerClaims>>,
+    pub(crate) recent_cursors: Arc<crate::search::RecentCursors>,
 }
 
 impl FederationClient {
@@ -104,6 +105,7 @@ impl FederationClient {
             poll_lock: Arc::default(),
             chain_state: Arc::default(),
             signer_claims: Arc::default(),
+            recent_cursors: Arc::default(),
             request_size: Arc::new(RequestSize::new()),
             servers: servers.into(),
             retry_config,

@@ -3,9 +3,11 @@
 mod collector;
 mod coverage;
 mod reader;
+mod recent_cursors;
 mod request;
 
 pub use reader::MatchReader;
+pub(crate) use recent_cursors::RecentCursors;
 
 use crate::policy::{HEDGE_DELAY, INITIAL_TRANSFER_BYTES};
 use crate::transport::MAX_PAGE_BYTES;
@@ -34,6 +36,7 @@ pub struct EntryQuery {
     /// Whether an ascending read at the end of the log waits briefly for a match.
     pub is_waiting: bool,
     /// The [`Matches::cursor`] of the read that this one continues. It reveals a rollback since then.
+    /// The default is the cursor with which this client has returned `from`, if it remembers one.
     pub cursor: Option<FeedCursor>,
 }
 

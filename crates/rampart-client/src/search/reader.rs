@@ -32,7 +32,8 @@ struct ReadState {
 }
 
 impl MatchReader {
-    pub fn new(client: &FederationClient, query: EntryQuery) -> Self {
+    pub fn new(client: &FederationClient, mut query: EntryQuery) -> Self {
+        query.cursor = query.cursor.or_else(|| client.recent_cursors.find_cursor(&query));
         Self { client: client.clone(), query, read: None, request_time: None }
     }
 
@@ -86,6 +87,7 @@ impl MatchReader {
         matches.is_complete &= self.query.is_past_last_position(matches.next);
         matches.is_complete |= read.end_position.is_some_and(|it| matches.next > it);
         (self.query.from, self.query.cursor) = (Some(matches.next), matches.cursor);
+        self.client.recent_cursors.record_page(&self.query, &matches);
 
         // A liar's short pages arrive before any hedge, so the servers take turns.
         let (now, (server_index, checkpoint)) = (Instant::now(), source);

@@ -34,6 +34,25 @@ async fn a_filtered_read_reports_a_rollback_of_the_log_that_it_continues() {
 }
 
 #[tokio::test]
+async fn a_client_that_continues_at_its_own_next_reports_a_rollback_without_a_cursor() {
+    let founders = Branch::new(Parameters::default());
+    let old = founders.clone().add_posts("old", 3);
+    let server = LogServer::start(&old, 0, None);
+    let (client, query) = (old.connect(&[&server]), build_query(EntryKind::Post, Order::Ascending));
+    let from = Some(client.fetch_entries(&query).await.unwrap().next);
+    let next_query = EntryQuery { from, ..query.clone() };
+    server.replace_branch(&founders.start_epoch(1).add_posts("new", 5));
+    for _ in 0..2 {
+        let result = client.fetch_entries(&next_query).await;
+        assert!(matches!(result, Err(ClientError::RolledBack(_))), "{result:?}");
+    }
+    // A new read from the start reaches the same `next` in the new log.
+    let first = client.fetch_entries(&EntryQuery { limit: 6, ..query }).await.unwrap();
+    assert_eq!(Some(first.next), from);
+    assert_eq!(client.fetch_entries(&next_query).await.unwrap().entries.len(), 2);
+}
+
+#[tokio::test]
 async fn one_server_cannot_omit_a_match_even_if_no_other_answers_the_filter() {
     let mut branch = Branch::new(Parameters::default());
     let old = branch.clone();
