@@ -49,5 +49,4 @@ An entry takes about 26 B more (calculated).
 ## Limits
 
 - Without its fingerprints, a server cannot tell a single honest copy from one that more liars send. It reports `conflicting_copies`.
-- The audit no longer fails for a corrupt certificate that no table lists, since a torn write leaves the same bytes. It reports them as `discarded_bytes`.
 - The first failed read of a segment scans all of it on the reading thread, and blocks appends to that segment meanwhile.

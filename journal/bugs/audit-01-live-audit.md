@@ -12,5 +12,6 @@
   - A rewrite between the opening of a segment and that of its offset table, or the removal of a snapshot or segment, fails a read.
     An error now counts only if no file has changed meanwhile, or if the next attempt repeats it. A later attempt starts at a later snapshot.
   - Stored entries before the oldest snapshot were not verified, and their damage counted as discarded bytes.
+  - `discarded_bytes` was counted through the audit's in-memory view, which a rewrite of the file made stale. It is now counted in each file as the disk has it.
 - **Not chosen:** holding a descriptor of every file, which keeps pruned segments on a full disk for as long as the audit runs.
 - **Tests:** `storage_faults::live_reads` and `ledger::live_audit` run the server's steps between the reader's disk operations.

@@ -51,6 +51,10 @@ pub enum AuditError {
     InvalidTransition(Position),
     #[error("{0}; a start of the server replaces it")]
     DoubtfulEnd(String),
+    #[error(
+        "{0}, or was torn by a power loss; later ones cover its entries, and the server drops it"
+    )]
+    SkippedCertificate(String),
     #[error("the log starts at position {0}, and no intact snapshot precedes its entries")]
     MissingSnapshot(Position),
     #[error("the log has no seal of the snapshot at position {0}, at which the audit has started")]
@@ -222,6 +226,9 @@ impl Audit<'_> {
         }
         if let Some(cause) = &self.log.doubt_cause {
             return Err(AuditError::DoubtfulEnd(cause.to_string()));
+        }
+        if let Some(message) = self.log.get_certificate_error() {
+            return Err(AuditError::SkippedCertificate(message.clone()));
         }
         let control_state = replay.executor.get_control_state();
         (control_state.get_activated_changes().iter().zip(&replay.configurations))

@@ -16,6 +16,7 @@ mod disk;
 mod error;
 mod file_disk;
 mod index;
+mod last_page;
 mod live_directory;
 mod log;
 mod overlay_disk;

@@ -1,6 +1,7 @@
 //! Makes an unreadable page look like a corrupt one, so that the same code repairs both.
 
 use crate::disk::NameFilter;
+use crate::last_page::LastPage;
 use crate::read_retries::{ReadRetries, RetryScope};
 use crate::{Disk, DiskFile};
 use std::sync::{Arc, Once};
@@ -71,6 +72,8 @@ struct ZeroFillFile {
     name: String,
     retries: Arc<ReadRetries>,
     warning: Once,
+    /// `None` unless the file is that of a segment's records.
+    last_page: Option<LastPage>,
 }
 
 impl ZeroFillDisk {
@@ -86,7 +89,8 @@ impl ZeroFillDisk {
 
     fn wrap_file(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
         let (name, retries) = (name.to_owned(), self.retries.clone());
-        Arc::new(ZeroFillFile { file, name, retries, warning: Once::new() })
+        let last_page = crate::segment::is_record_file(&name).then(LastPage::default);
+        Arc::new(ZeroFillFile { file, name, retries, warning: Once::new(), last_page })
     }
 }
 
@@ -145,13 +149,15 @@ impl Disk for ZeroFillDisk {
 }
 
 impl ZeroFillFile {
-    /// Overwrites the page at `page_offset` with zeros if it is permanently unreadable.
+    /// Overwrites the page at `page_offset` if it is permanently unreadable: with zeros, as far as its
+    /// bytes are unknown.
     fn clear_unreadable_page(&self, page_offset: u64) -> io::Result<()> {
         if !self.retries.confirm_bad_page(&*self.file, &self.name, page_offset)? {
             return Ok(());
         }
         let file_length = self.file.get_length()?;
-        self.file.write_at(page_offset, &[0; PAGE_BYTES])?;
+        let page = self.last_page.as_ref().map_or([0; PAGE_BYTES], |it| it.build_page(page_offset));
+        self.file.write_at(page_offset, &page)?;
         if file_length < page_offset + PAGE_BYTES as u64 {
             self.file.set_length(file_length)?;
         }
@@ -194,6 +200,8 @@ impl DiskFile for ZeroFillFile {
         if let Some(offset) = unreadable_offsets.first() {
             let file = &self.name;
             self.warning.call_once(|| tracing::warn!(file, offset, "a page is unreadable"));
+        } else if let Some(page) = &self.last_page {
+            page.record_bytes(offset, &bytes);
         }
         Ok(bytes)
     }
@@ -203,7 +211,9 @@ impl DiskFile for ZeroFillFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.retry_write(offset, bytes.len(), || self.file.write_at(offset, bytes))
+        self.retry_write(offset, bytes.len(), || self.file.write_at(offset, bytes))?;
+        self.last_page.iter().for_each(|page| page.record_bytes(offset, bytes));
+        Ok(())
     }
 
     fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {

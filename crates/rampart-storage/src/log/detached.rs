@@ -263,8 +263,9 @@ impl DetachedRecords {
 pub(super) fn find_tail_offset(segment: &Segment, tip: &LogTip) -> io::Result<u64> {
     segment.select_states(|rows| {
         let row = rows.get(rows.partition_point(|row| row.log_size < tip.get_log_size()));
-        let row = row
-            .filter(|row| row.log_size == tip.get_log_size() && tip.first_detached_file.is_none());
+        // A tip without a head has not seen the file, whose state of that size can follow later entries.
+        let is_in_order = tip.head.is_some() && tip.first_detached_file.is_none();
+        let row = row.filter(|row| row.log_size == tip.get_log_size() && is_in_order);
         row.map_or(0, |row| row.get_offsets().start)
     })
 }

@@ -48,6 +48,8 @@ use std::{io, ops::RangeInclusive};
 /// up to its `tip`.
 struct Log {
     disk: Arc<dyn Disk>,
+    /// `disk` without the writes that a read-only log keeps in memory.
+    base_disk: Arc<dyn Disk>,
     config: StorageConfig,
     replay_window: u64,
     segments: Arc<SegmentSet>,

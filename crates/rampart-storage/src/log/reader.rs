@@ -303,9 +303,16 @@ impl LogReader {
     /// Scans all segments, and returns the number of bytes outside their intact records.
     pub fn count_invalid_bytes(&self) -> Result<u64, StoreError> {
         let segments = &self.log.segments;
-        let count_bytes = |position| segments.open_segment(position)?.count_invalid_bytes();
+        let count_bytes = |position| {
+            segments.open_segment(position)?.count_stored_invalid_bytes(&*self.log.base_disk)
+        };
         let counts = segments.list_first_positions().into_iter().map(count_bytes);
         counts.sum::<io::Result<_>>().map_err(convert_io_error)
+    }
+
+    /// Describes a corrupt certificate that a scan has skipped, and whose loss no stored table accepts.
+    pub(crate) fn get_certificate_error(&self) -> Option<&String> {
+        self.log.segments.new_damage.certificate_error.get()
     }
 
     /// Returns whether the file of a day record exists, intact or not.

@@ -18,7 +18,7 @@ use crate::unreadable_pages::ZeroFillDisk;
 use crate::{AccountFile, DirectorySecret, Disk, OpenError, StorageConfig};
 use rampart_core::ledger::{LedgerStore, StoreError};
 use rampart_types::{Federation, Position, merkle::MerkleFrontier};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, sync::atomic::Ordering};
 
 pub(crate) struct LogOptions<'a> {
     pub disk: Arc<ZeroFillDisk>,
@@ -126,6 +126,13 @@ fn replay_log(
         segment.evict_records(0..segment.get_file_length())?;
         detached.scan_segment(&segment, find_tail_offset(&segment, &tip)?)?;
     }
+    // The tables then accept these gaps, which later appends could make look like corrupt records.
+    if options.is_writable
+        && log.segments.new_damage.has_gap.load(Ordering::SeqCst)
+        && let Err(error) = log.segments.flush_tables()
+    {
+        tracing::warn!(%error, "cannot flush the tables of a damaged segment");
+    }
     let recorded_index = get_commit_index(&recorded_head);
     let mut store = LogStore::new(log.into(), options, detached, head_file, recorded_index)?;
     store.replay_blocks()?;
@@ -188,6 +195,7 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     let recent_leaf_count = config.recent_leaf_count;
     Ok(Log {
         disk: disk.clone(),
+        base_disk: options.disk.clone(),
         config,
         replay_window: parameters.replay_window,
         tree: Tree::new(

@@ -1,9 +1,11 @@
 //! One segment: its file of records, and the tables that derive from it.
 
+mod gaps;
 mod prefetch;
 mod rewrite;
 mod salvage;
 
+pub(super) use gaps::NewDamage;
 pub(crate) use rewrite::{RewriteEnd, TEMPORARY_NAMES};
 pub(crate) use salvage::Neighbour;
 
@@ -76,6 +78,7 @@ pub(crate) struct Segment {
     is_dirty: AtomicBool,
     /// The offset from which the state table awaits a scan, or `u64::MAX`.
     unlisted_offset: AtomicU64,
+    new_damage: Arc<NewDamage>,
 }
 
 struct SegmentFiles {
@@ -91,6 +94,7 @@ impl Segment {
         disk: Arc<dyn Disk>,
         secret: &DirectorySecret,
         first_position: Position,
+        new_damage: Arc<NewDamage>,
     ) -> io::Result<Self> {
         let open = |prefix| open_or_create_file(&*disk, &format_file_name(prefix, first_position));
         let entries = open(ENTRIES_PREFIX)?;
@@ -114,6 +118,7 @@ impl Segment {
             file_length: file_length.into(),
             has_intact_end: (file_length == 0).into(),
             is_dirty: false.into(),
+            new_damage,
             disk,
         })
     }
@@ -293,16 +298,24 @@ impl Segment {
         let start_offset = start_offset.min(self.unlisted_offset.load(Ordering::SeqCst));
         let (mut locations, mut states) = (Vec::new(), files.states.read().clone());
         states.retain(|row| row.get_offsets().start < start_offset);
+        let (mut gaps, mut valid_end) = (Vec::new(), start_offset.max(FILE_HEADER_BYTES));
         self.codec.scan_records(
             &*files.entries,
             start_offset..*file_length,
-            |record, location| match record.record_type {
-                RecordType::Entry => locations.push((record.position, location)),
-                RecordType::State => states.extend(
-                    borsh::from_slice(record.payload).map(|it| StateRow::new(&it, location)),
-                ),
+            |record, location| {
+                let offsets = location.get_offsets();
+                gaps.extend(Some(valid_end..offsets.start).filter(|it| !it.is_empty()));
+                valid_end = offsets.end;
+                match record.record_type {
+                    RecordType::Entry => locations.push((record.position, location)),
+                    RecordType::State => states.extend(
+                        borsh::from_slice(record.payload).map(|it| StateRow::new(&it, location)),
+                    ),
+                }
             },
         )?;
+        gaps.extend(Some(valid_end..*file_length).filter(|it| !it.is_empty()));
+        self.record_new_gaps(&files, gaps)?;
         let last_locations = [locations.last().map(|it| it.1), states.last().map(|it| it.location)];
         if start_offset < *file_length {
             let is_last = |location: Location| location.get_offsets().end == *file_length;
@@ -329,22 +342,6 @@ impl Segment {
         }
         self.unlisted_offset.store(u64::MAX, Ordering::SeqCst);
         Ok(locations.last().map_or(Position(0), |(position, _)| *position))
-    }
-
-    /// Returns the number of bytes that belong to no intact record or header.
-    pub fn count_invalid_bytes(&self) -> io::Result<u64> {
-        let (file_length, files) = (self.get_file_length(), self.get_files());
-        let header = self.codec.encode_file_header();
-        let has_header = files.entries.read_at(0, header.len())? == header;
-        let mut valid_bytes = if has_header { FILE_HEADER_BYTES } else { 0 };
-        let mut valid_end = valid_bytes;
-        self.codec.scan_records(&*files.entries, 0..file_length, |_, location| {
-            valid_end = location.get_offsets().end;
-            valid_bytes += valid_end - location.get_offsets().start
-        })?;
-        // The last record of a growing file was only incomplete.
-        let has_grown = files.entries.get_length()? > file_length;
-        Ok(if has_grown { valid_end } else { file_length }.saturating_sub(valid_bytes))
     }
 
     pub fn sync_records(&self) -> io::Result<()> {

@@ -49,6 +49,7 @@ pub(crate) struct SegmentSet {
     /// The last run of complete segments in which a search has found no state, as after their decoding.
     stateless_positions: Mutex<Range<Position>>,
     pub seals: SealIndex,
+    pub new_damage: Arc<file::NewDamage>,
 }
 
 /// Lists the files of `disk` except shards and stripe tables, whose number grows with the history.
@@ -61,6 +62,11 @@ pub(crate) fn list_stored_segments(files: &BTreeMap<String, u64>) -> BTreeSet<Po
     let names =
         files.keys().filter(|it| it.starts_with(ENTRIES_PREFIX) || it.starts_with(OFFSETS_PREFIX));
     names.filter_map(|name| parse_segment_file_name(name)).collect()
+}
+
+/// Returns whether the file `name` holds a segment's records, or will after a rewrite.
+pub(crate) fn is_record_file(name: &str) -> bool {
+    name.starts_with(ENTRIES_PREFIX) || name == TEMPORARY_NAMES[0]
 }
 
 /// Returns the first position of the segment that the file `name` belongs to, if any.
@@ -159,6 +165,7 @@ impl SegmentSet {
             scan_lock: Mutex::default(),
             stateless_positions: Mutex::default(),
             seals: SealIndex::default(),
+            new_damage: Arc::default(),
         }
     }
 
@@ -195,7 +202,12 @@ impl SegmentSet {
         let index = open_segments.iter().rposition(|it| it.get_first_position() == first_position);
         let segment = match index.and_then(|index| open_segments.remove(index)) {
             Some(segment) => segment,
-            None => Arc::new(Segment::open(self.disk.clone(), &self.secret, first_position)?),
+            None => Arc::new(Segment::open(
+                self.disk.clone(),
+                &self.secret,
+                first_position,
+                self.new_damage.clone(),
+            )?),
         };
         let is_unused = |it: &Arc<Segment>| Arc::strong_count(it) == 1;
         while open_segments.len() >= MAX_OPEN_SEGMENT_COUNT

@@ -132,6 +132,11 @@ impl RecordCodec {
         RecordHeader { entry, payload_checksum: fields.get_u32_le() }
     }
 
+    /// Returns the payload length in the intact header at the start of `bytes`, if it is a state's.
+    pub fn decode_state_length(&self, bytes: &[u8]) -> Option<usize> {
+        (bytes[0] == RecordType::State as u8).then(|| (&bytes[5..]).get_uint_le(3) as usize)
+    }
+
     /// Like [`Self::decode_record`], but fails with the required length if `bytes` is too short.
     fn decode_prefix<'a>(&self, bytes: &'a [u8]) -> Result<Option<Record<'a>>, usize> {
         let header = bytes.get(..HEADER_BYTES).ok_or(HEADER_BYTES)?;

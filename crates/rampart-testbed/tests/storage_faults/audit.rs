@@ -94,6 +94,22 @@ fn flipped_bit_fails_the_audit_in_an_entry_and_is_reported_elsewhere() {
 }
 
 #[test]
+fn corrupt_certificate_that_no_table_lists_fails_the_audit_until_a_start_has_dropped_it() {
+    let original = write_quiet_log(4, |_| {});
+    for record in list_records(&original).iter().filter(|record| record.is_state) {
+        for offset in [record.offsets.start + 5, record.offsets.end - 20] {
+            let disk = original.copy();
+            crate::fixtures::remove_files(&disk, "states-");
+            disk.flip_bit(&record.name, 8 * offset);
+            let message = run_audit(&disk).unwrap_err();
+            assert!(message.contains("certificate at or after offset"), "{message}");
+            drop(open_disk(&disk).unwrap());
+            assert!(run_audit(&disk).unwrap().discarded_bytes > 0);
+        }
+    }
+}
+
+#[test]
 fn truncated_log_fails_the_audit_whichever_head_files_are_lost() {
     let original = write_quiet_log(1, |_| {});
     assert_eq!(run_audit(&original).unwrap().discarded_bytes, 0);

@@ -101,3 +101,27 @@ fn rewrites_at_any_moment_of_a_read_are_no_damage() {
         read_live_directory(&disk, |_| read_log(&model, &disk)).unwrap();
     }
 }
+
+/// The reader's replay appends a head without entries to its own view of the newest segment.
+#[test]
+fn a_rewrite_of_the_newest_segment_during_an_audit_adds_no_discarded_bytes() {
+    let model = LogModel::new(INITIAL_BLOCK_COUNT as u64 + 40);
+    let original = write_initial_blocks(&model);
+    let mut store = open_server(&original, StorageConfig::default()).log_store;
+    for (index, block) in model.blocks.iter().enumerate().skip(INITIAL_BLOCK_COUNT) {
+        store.append(block).and(store.sync()).unwrap();
+        let (disk, federation) = (original.copy(), build_federation(REPLAY_WINDOW));
+        let log = open_log_read_only(Arc::new(disk.clone()), &federation, AccountFile::default());
+        let mut storage = open_server(&disk, StorageConfig::small());
+        for block in model.blocks[index + 1..].iter().take(2) {
+            storage.log_store.append(block).and(storage.log_store.sync()).unwrap();
+        }
+        let entries = model.blocks[..=index].iter().flat_map(|it| &it.entries);
+        let erased = entries.filter(|it| it.get_event().is_some()).rev().take(3);
+        let erased = erased.map(|it| (it.get_id(), it.position)).collect();
+        storage.maintenance.set_erased_events(erased).unwrap();
+        while storage.maintenance.run_step().unwrap() {}
+        let byte_count = log.unwrap().count_invalid_bytes().unwrap();
+        assert!(matches!(byte_count, 0 | FILE_HEADER_BYTES), "block {index}: {byte_count}");
+    }
+}

@@ -39,3 +39,29 @@ fn append_to_a_bad_sector_replaces_the_page() {
     result.unwrap();
     assert_eq!(bytes, [[0; 100], [2; 100]].concat());
 }
+
+#[test]
+fn append_to_a_segment_keeps_its_page_after_a_long_outage_of_the_file_or_a_bad_sector() {
+    const NAME: &str = "entries-test";
+    let faults: [fn(&MemoryDisk); 2] = [
+        |disk| disk.set_read_outage(NAME, Duration::from_secs(3600)),
+        |disk| disk.make_unreadable(NAME, 4096),
+    ];
+    for (inject_fault, is_restarted) in faults.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let disk = create_disk();
+        drop(open_disk(&disk).unwrap());
+        let zero_fill_disk = ZeroFillDisk::new(Arc::new(disk.clone()));
+        let mut file = zero_fill_disk.create_file(NAME).unwrap();
+        file.write_at(0, &[1; 4100]).and(file.write_at(4100, &[2; 100])).unwrap();
+        if is_restarted {
+            file = zero_fill_disk.open_file(NAME).unwrap();
+            file.read_at(20, 4180).unwrap();
+        }
+        inject_fault(&disk);
+        // It fails while the outage lasts.
+        let _ = file.write_at(4200, &[3; 100]);
+        disk.wait_before_retry(Duration::MAX);
+        assert_eq!(read_file(&disk, NAME)[4096..4200], [&[1; 4][..], &[2; 100]].concat());
+    }
+}
