@@ -18,5 +18,4 @@
   The mark alone was not enough: where the predecessor is destroyed too, the record is found from its end.
 - **Days and verdicts:** the neighbouring entry implies the day. Each tag is tried against the record's checksum and the fingerprint. If both are lost, the root is tried for 32 selections that differ in one entry.
   Executing the block again, as 0.3.0 did, was rejected: it needs the state before the block, which a stored stripe lacks.
-- **Limits:** two entries of one block that have each lost their verdict, checksum and fingerprint on every server stay missing.
-  Three liars that agree on a wrong salvaged copy outvote the only honest one of ten servers, which is repair-02.
+- **Limits:** [journal-02](journal-02-two-entries-without-verdicts.md) and [repair-02](repair-02-liars-outvote-honest-copies.md).

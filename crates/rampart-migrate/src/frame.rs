@@ -48,6 +48,17 @@ impl FrameHeader {
         })
     }
 
+    /// Returns the header of the entry frame from `offset` up to this one, which follows a log of
+    /// `preceding_size`. If several frames lie between, it is right only for the first one's entries.
+    pub fn infer_previous(&self, offset: u64, preceding_size: Position) -> Option<Self> {
+        let last_position = self.get_preceding_size();
+        let entry_count = last_position.0.checked_sub(preceding_size.0)?.try_into().ok()?;
+        let payload_length =
+            self.offset.checked_sub(offset + HEADER_BYTES as u64)?.try_into().ok()?;
+        let header = Self { offset, last_position, entry_count, payload_length, ..*self };
+        (entry_count > 0).then_some(header)
+    }
+
     pub fn is_state(&self) -> bool {
         self.entry_count == 0
     }

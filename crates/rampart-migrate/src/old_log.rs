@@ -154,10 +154,22 @@ impl OldLog {
         while *offset < file.offsets.end
             && byte_count <= migration.config.flush_bytes / BATCHES_PER_FLUSH
         {
+            let preceding_size = scanner.get_log_size();
             let Some(header) = scanner.find_next_header()? else {
                 (*offset, is_damaged) = (file.offsets.end, true);
                 break;
             };
+            if let Some(lost_header) =
+                preceding_size.and_then(|it| header.infer_previous(*offset, it))
+            {
+                let payload = scanner.read_unchecked_payload(&lost_header)?;
+                byte_count += payload.len() as u64;
+                unconfirmed_entries.extend(find_remaining_entries(
+                    (federation_id, &self.verifier),
+                    &self.payloads,
+                    (&lost_header, payload),
+                )?);
+            }
             let contents = self.read_contents(scanner, &header)?;
             is_damaged |= header.offset != *offset || contents.is_none();
             *offset = header.get_end_offset();

@@ -6,7 +6,7 @@
 use crate::frame::{FrameHeader, HEADER_BYTES, LogSalt};
 use bytes::Bytes;
 use rampart_storage::{DiskFile, checksum::compute_checksum};
-use rampart_types::{CertifiedState, crypto::Verifier};
+use rampart_types::{CertifiedState, Position, crypto::Verifier};
 use std::{io, ops::Range, sync::Arc};
 
 const READ_BYTES: usize = 1 << 20;
@@ -24,6 +24,8 @@ pub(crate) struct FrameScanner<'a> {
     next_offset: u64,
     /// Whether a frame certainly starts at `next_offset`. A body can copy a certified state.
     is_at_boundary: bool,
+    /// The size of the log before `next_offset`, if it is known.
+    log_size: Option<Position>,
     /// The anchor and the frames before it, last first.
     found_headers: Vec<FrameHeader>,
     /// The log offset and the bytes of the last read.
@@ -46,6 +48,7 @@ impl<'a> FrameScanner<'a> {
             verifier,
             next_offset: start_offset,
             is_at_boundary: true,
+            log_size: (start_offset == 0).then_some(Position(0)),
             found_headers: Vec::new(),
             buffer: Default::default(),
         }
@@ -62,7 +65,13 @@ impl<'a> FrameScanner<'a> {
             header = self.found_headers.pop();
         }
         self.next_offset = header.map_or(self.offsets.end, |header| header.get_end_offset());
+        self.log_size = header.map(|header| header.last_position);
         Ok(header)
+    }
+
+    /// Returns the size of the log after the last header, if it is known.
+    pub fn get_log_size(&self) -> Option<Position> {
+        self.log_size
     }
 
     /// Returns `None` if the payload is torn or corrupt.

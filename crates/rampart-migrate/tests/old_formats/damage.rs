@@ -296,14 +296,30 @@ fn flipped_bit_in_a_payload_file_loses_one_entry() {
     assert_eq!(list_unsalvaged_positions(&fixture, &disk), [position.0]);
 }
 
-#[test]
-#[should_panic(expected = "known issue migrate-01")]
-fn destroyed_frame_header_loses_no_entry() {
+/// Destroys the headers of `frame_count` adjacent entry frames, and returns the positions that are lost.
+fn destroy_frame_headers(frame_count: usize) -> Vec<u64> {
     let fixture = Fixture::extract(4, 2);
     let (disk, frames) = (fixture.disk.copy(), list_frames(&fixture.disk));
-    let frame = frames.iter().find(|frame| frame.positions.clone().count() > 1).unwrap();
-    overwrite_bytes(&disk, SEGMENT_NAME, frame.offsets.start, &[0; HEADER_BYTES]);
+    let has_entries = |frames: &&[Frame]| frames.iter().all(|it| it.positions.clone().count() > 1);
+    let frames = frames.windows(frame_count).find(has_entries).unwrap();
+    for frame in frames {
+        overwrite_bytes(&disk, SEGMENT_NAME, frame.offsets.start, &[0; HEADER_BYTES]);
+    }
     let positions = list_unsalvaged_positions(&fixture, &disk);
-    assert!(positions.iter().all(|position| frame.positions.contains(position)));
-    assert!(positions.is_empty(), "known issue migrate-01: only the header has the positions");
+    assert!(positions.iter().all(|position| frames[frame_count - 1].positions.contains(position)));
+    positions
+}
+
+#[test]
+fn destroyed_frame_header_loses_no_entry() {
+    assert_eq!(destroy_frame_headers(1), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue migrate-01")]
+fn two_adjacent_destroyed_frame_headers_lose_no_entry() {
+    assert!(
+        destroy_frame_headers(2).is_empty(),
+        "known issue migrate-01: the second frame is lost"
+    );
 }

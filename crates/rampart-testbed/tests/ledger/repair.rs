@@ -588,12 +588,30 @@ fn scattered_groups_without_a_header_are_assembled() {
 
 /// Three liars agree on a wrong copy of the entries that only one honest server has.
 #[test]
-#[should_panic(expected = "known issue repair-02")]
 fn colluding_liars_do_not_outvote_the_only_honest_copy() {
     let duration = time_assembly_of_scattered_groups(10, 4, true, false);
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "regression with four honest copies: {duration:?}");
     let duration = time_assembly_of_scattered_groups(10, 1, true, false);
-    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue repair-02: {duration:?}");
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "one honest copy: {duration:?}");
+}
+
+#[test]
+fn sole_server_repairs_two_entries_without_verdicts_checksums_and_fingerprints() {
+    let mut federation = TestFederation::start(1, 1);
+    let votes = federation.create_votes(10);
+    federation.commit(&votes);
+    federation.commit_votes(1, 5);
+    let (expected, network) = (federation.read_log(0), &mut federation.network);
+    network.stop(0);
+    let disk = &network.servers[0].disk;
+    for index in [2, 7] {
+        destroy_header(disk, &votes[index..]);
+        let (name, offset) = locate_signature(disk, &votes[index]);
+        disk.flip_bit(&name, 8 * (offset - 53) + 1);
+    }
+    remove_manifest_and_fingerprints(disk);
+    network.start(0);
+    assert!(time_log_completion(network, 1, &expected) < BLOCK_REPAIR_TIMEOUT);
 }
 
 /// Of four entries with a wrong day and verdict, the first has also lost its header.
@@ -659,7 +677,7 @@ fn block_is_assembled_from_the_only_intact_copies_of_four_coins() {
 
 /// Each entry has one honest copy, and three liars agree on another one.
 #[test]
-fn colluding_liars_delay_only_a_repair_without_fingerprints_and_are_reported() {
+fn colluding_liars_are_reported_and_delay_no_repair_once_each_entry_has_an_honest_copy() {
     const HONEST_COUNT: usize = 7;
     for has_fingerprints in [true, false] {
         let mut federation = TestFederation::start(10, 10);
@@ -688,14 +706,15 @@ fn colluding_liars_delay_only_a_repair_without_fingerprints_and_are_reported() {
             }
             Some(Duration::from_millis(if sender < HONEST_COUNT { 10 } else { 1 }))
         });
-        (0..10).for_each(|server| network.start(server));
+        (0..10).filter(|server| *server != 1).for_each(|server| network.start(server));
         if !has_fingerprints {
+            // Only the liars send the entry of server 1.
             network.run_for(Duration::from_secs(5));
             let process = network.get_process(0);
             assert_eq!(process.log.get_log_size(), Position(0));
             assert!(process.status.unrepaired_range.unwrap().has_conflicting_copies);
-            (8..10).for_each(|server| network.stop(server));
         }
+        network.start(1);
         let duration = time_log_completion(network, HONEST_COUNT, &expected);
         assert!(duration < Duration::from_secs(10), "{has_fingerprints}: {duration:?}");
     }

@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use rampart_types::{Position, ServerIndex, ServerSet};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The limit on the distinct copies of one repair. A stripe of the largest entries takes half of it.
 const MAX_COPY_BYTES: usize = 130 << 20;
+/// The limits of [`Copies::list_agreeing_voters`]. Each result costs a check against the root.
+const MAX_AGREEING_SET_COUNT: usize = 64;
+const MAX_SEARCH_STEP_COUNT: usize = 256;
 
 struct EntryCopy {
     bytes: Bytes,
@@ -129,6 +132,29 @@ impl Copies {
         subsets.filter_map(|subset| self.select_by_plurality(subset)).collect()
     }
 
+    /// Returns subsets of `voters` whose copies never differ. The honest ones agree, so within the limits
+    /// one result has them all. The search is breadth-first, because liars that agree leave in one step.
+    pub fn list_agreeing_voters(&self, voters: ServerSet) -> Vec<ServerSet> {
+        let conflicts = Vec::from_iter(self.by_position.values().filter(|it| it.len() > 1));
+        let (mut queue, mut results) = (VecDeque::from([(voters, 0)]), Vec::new());
+        for _ in 0..MAX_SEARCH_STEP_COUNT {
+            let Some((voters, start_index)) = queue.pop_front() else { break };
+            let list_groups = |index: usize| {
+                let groups = conflicts[index].iter().map(move |copy| copy.senders & voters);
+                groups.filter(|group| !group.is_empty())
+            };
+            match (start_index..conflicts.len()).find(|index| list_groups(*index).count() > 1) {
+                Some(index) => {
+                    let senders = list_groups(index).fold(ServerSet::EMPTY, |all, it| all | it);
+                    queue.extend(list_groups(index).map(|it| ((voters - senders) | it, index + 1)));
+                }
+                None if results.len() < MAX_AGREEING_SET_COUNT => results.push(voters),
+                None => break,
+            }
+        }
+        results
+    }
+
     pub fn list_selected_copies(&self, selection: &Selection) -> Vec<(Position, Bytes)> {
         let pairs = self.by_position.iter().zip(selection);
         pairs
@@ -140,6 +166,37 @@ impl Copies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Honest peer `i` alone has position `i + 1`, of which `list_liars(i)` send one other copy. Returns
+    /// whether the search finds the honest peers.
+    fn find_honest_peers(
+        honest_count: u16,
+        list_liars: impl Fn(u16) -> std::ops::Range<u16>,
+    ) -> bool {
+        let positions = Vec::from_iter((1..=u64::from(honest_count)).map(Position));
+        let mut copies = Copies::new(positions.clone());
+        for (index, position) in (0..).zip(positions) {
+            copies.insert_copy(ServerIndex(index), position, b"entry");
+            for liar in list_liars(index) {
+                copies.insert_copy(ServerIndex(honest_count + liar), position, b"wrong");
+            }
+        }
+        let voter_sets = copies.list_agreeing_voters(ServerSet::from_prefix(400));
+        voter_sets.iter().any(|it| ServerSet::from_prefix(honest_count.into()).is_subset(it))
+    }
+
+    #[test]
+    fn the_honest_peers_are_found_beside_one_group_of_liars_or_six_single_ones() {
+        assert!(find_honest_peers(267, |_| 0..133));
+        assert!(find_honest_peers(13, |index| if index < 6 { index..index + 1 } else { 0..0 }));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue repair-02")]
+    fn the_honest_peers_are_found_beside_ten_liars_that_each_contradict_another_one() {
+        let list_liars = |index| if index < 10 { index..index + 1 } else { 0..0 };
+        assert!(find_honest_peers(21, list_liars), "known issue repair-02");
+    }
 
     #[test]
     fn the_size_limit_drops_the_largest_sender_and_keeps_the_others() {

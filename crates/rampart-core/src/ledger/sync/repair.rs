@@ -174,6 +174,8 @@ impl Attempt {
             voter_sets.into_iter().filter_map(|it| self.copies.select_by_plurality(it)).collect();
         if has_asked_all {
             selections.extend(self.copies.select_without_each(asked_peers));
+            let voter_sets = self.copies.list_agreeing_voters(asked_peers).into_iter();
+            selections.extend(voter_sets.filter_map(|it| self.copies.select_by_plurality(it)));
         }
         let selections = selections.iter().map(|it| self.copies.list_selected_copies(it));
         for candidates in selections.collect::<Vec<_>>() {

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The limit on the selections that differ from the most probable one in a single entry.
 const MAX_VARIATION_COUNT: usize = 32;
+/// The same for two entries. It covers all verdicts of both.
+const MAX_PAIR_COUNT: usize = 128;
 
 #[derive(Clone, Copy)]
 enum Source {
@@ -57,6 +59,9 @@ impl Candidates<'_> {
                 .insert(self.intact.iter_missing(Position(0)).filter_map(find_copy).collect());
             selections.extend(self.select_copies(voters - voter, [Intact, Own, Salvaged]));
         }
+        let voter_sets = [self.intact, self.salvaged].map(|it| it.list_agreeing_voters(voters));
+        let select_copies = |voters| self.select_copies(voters, [Intact, Own, Salvaged]);
+        selections.extend(voter_sets.into_iter().flatten().filter_map(select_copies));
         for sources in [[Intact, Salvaged, Own], [Own, Salvaged, Intact], [Salvaged, Own, Intact]] {
             selections.extend(self.select_copies(voters, sources));
         }
@@ -71,9 +76,13 @@ impl Candidates<'_> {
             self.own.get(position).into_iter().flatten().map(move |bytes| (index, bytes))
         });
         let variations = peer_copies.chain(own_copies).filter(|(index, it)| base[*index].1 != **it);
-        for (index, bytes) in variations.take(MAX_VARIATION_COUNT) {
+        let variations = Vec::from_iter(variations.take(MAX_VARIATION_COUNT));
+        let pairs = variations.iter().flat_map(|first| {
+            variations.iter().filter(|second| first.0 < second.0).map(|second| [*first, *second])
+        });
+        for changes in variations.iter().map(|it| [*it; 2]).chain(pairs.take(MAX_PAIR_COUNT)) {
             let mut selection = base.clone();
-            selection[index].1 = bytes.clone();
+            changes.into_iter().for_each(|(index, bytes)| selection[index].1 = bytes.clone());
             selections.insert(selection);
         }
         selections.insert(base);
