@@ -17,10 +17,13 @@ own log, [up to one burst](client3-07-debts-after-reboot.md). That costs one thr
 Entries that were saved while the server was down count from the time in that file: in full if the boot ID proves the length of the downtime, and otherwise up to one burst.
 
 **Open.** Those entries have no time, so a late burst looks like an early one, which a downtime of 262 s refills. To bound its memory, a download also forgets each second the accounts that are without a debt so far.
-A reboot [renews the burst](fixtest1-02-downtime-after-reboot.md) of each account that is not beyond it.
+No fix is possible without a time in each entry, because both orders of events give the server the same log.
+
+**Reboots.** A reboot [renewed the burst](fixtest1-02-downtime-after-reboot.md) of each account that was not beyond it. The age of the file now gives the time before the boot, which refills its share of at most one burst.
+A wall clock that shows less than the uptime is ignored. One that has stopped during the downtime can keep a debt for up to 262 s too long.
 
 **Rejected.** Reading the log's tail: entries have no time, and 262 s are 1.8 GB at the peak.
 
 **Tests.** `entries_of_a_catch_up_count_with_the_refill_of_the_absence`; `a_crash_renews_no_burst`.
 `a_burst_during_the_downtime_of_a_server_is_not_renewed`; `an_excess_during_a_long_downtime_is_kept`;
-`an_excess_during_the_downtime_of_a_server_closes_the_quota_there`. Expected to fail: `a_reboot_renews_no_burst`.
+`an_excess_during_the_downtime_of_a_server_closes_the_quota_there`. `a_reboot_renews_only_what_its_duration_refills`. Expected to fail: `a_burst_at_the_end_of_a_downtime_is_not_renewed`.

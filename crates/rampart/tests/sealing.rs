@@ -118,6 +118,15 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     let oversized =
         signer.sign_event(&id, EventKind::Vote, expiry_position, nonce, &[0; 300]).unwrap();
     assert_eq!(get_error_code(submit_event(&oversized)), Some(ErrorCode::HistoryPruned));
+    // Both events are admitted, and only the next position is open to them.
+    let next_position = runtime.block_on(server.get_status()).unwrap().label.committed_position + 1;
+    let rivals = [b"a", b"b"]
+        .map(|it| signer.sign_event(&id, EventKind::Vote, next_position, nonce, it).unwrap());
+    let submit_rival = |event| server.submit(event, Duration::from_secs(30));
+    let results = runtime.block_on(futures::future::join_all(rivals.iter().map(submit_rival)));
+    let codes = Vec::from_iter(results.into_iter().filter_map(|it| it.err()?.get_code()));
+    assert!(codes.contains(&ErrorCode::HistoryPruned), "{codes:?}");
+    assert_eq!(probe.fetch_status().body.pending_event_count, 0);
     // A filtered page ends at the first stored entry, and the next one is refused.
     let filter = EntryFilter { account: Some(event.get_header().account), ..Default::default() };
     let mut query = EntryQuery { filter, order: Order::Descending, ..Default::default() };

@@ -214,10 +214,9 @@ fn check_events(
                 Check::Decided(Outcome::Saved(saved))
             }
             // A failed lookup must not refuse an event that this server has admitted.
-            (
-                Some(Outcome::Refused(ErrorCode::StorageError | ErrorCode::HistoryPruned)),
-                Some(copy),
-            ) => decide(index, copy, None),
+            (Some(Outcome::Refused(ErrorCode::StorageError)), Some(copy)) => {
+                decide(index, copy, None)
+            }
             (_, Some(copy)) => decide(index, copy, logged),
             (None, None) if is_refusing => build_refusal(ErrorCode::Overloaded),
             (_, None) => {
@@ -344,9 +343,9 @@ async fn recheck_events(api: &Api, pool: &Arc<WorkerPool>, keys: Vec<LookupKey>)
     let outcomes = pool.run_job(list_outcomes).await;
     let mut pending = api.pending.lock();
     for (id, outcome) in outcomes {
-        // After a failed lookup the outcome is unknown, which is not a refusal.
-        if !matches!(outcome, Outcome::Refused(ErrorCode::StorageError | ErrorCode::HistoryPruned))
-        {
+        // After a failed lookup the outcome is unknown, which is not a refusal. `HistoryPruned` follows
+        // the expiry, when no further wait can give an outcome, and tells the client to ask elsewhere.
+        if !matches!(outcome, Outcome::Refused(ErrorCode::StorageError)) {
             pending.resolve_event(&id, outcome);
         }
     }

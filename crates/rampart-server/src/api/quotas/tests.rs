@@ -5,7 +5,7 @@ use super::meter::{LogSampler, list_dropped_events, restore_debts, store_debts};
 use super::{AccountAge::*, *};
 use parking_lot::Mutex;
 use rampart_types::{EventHeader, EventKind, FederationId, Nonce, Position, Signature};
-use std::{collections::VecDeque, fs, path::Path};
+use std::{collections::VecDeque, fs, path::Path, time::SystemTime};
 
 const SERVER_COUNT: usize = 400;
 const TICKS_PER_SECOND: usize = 10;
@@ -325,6 +325,7 @@ fn an_account_within_its_quota_has_its_burst_after_a_reboot() {
         let mut debts = AccountDebts::from_quotas(&running, Position(1), now);
         debts.boot_id = boot_id.into();
         debts.write_file(directory.path()).unwrap();
+        set_write_time(directory.path(), SystemTime::now() + Duration::from_secs(86_400));
         let (mut restarted, now) =
             (Quotas::new(&Config::default(), 4), Duration::from_secs(seconds));
         AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
@@ -371,17 +372,31 @@ fn an_excess_during_a_long_downtime_is_kept() {
     assert_eq!(count_admitted_after_download("", 32 << 20, 300), 63);
 }
 
+fn set_write_time(directory: &Path, time: SystemTime) {
+    fs::File::open(directory.join("account-debts")).unwrap().set_modified(time).unwrap();
+}
+
+#[test]
+fn a_reboot_renews_only_what_its_duration_refills() {
+    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
+    // At this rate, the duration of the test refills no event.
+    let config = Config { api_account_bytes_per_second: Some(1), ..Config::default() };
+    let (stopped_at, now) = (Duration::from_secs(1000), Duration::from_secs(5));
+    for (downtime_seconds, expected_count) in [(60, 0), (170_000, 10), (2_000_000, 63)] {
+        let [mut running, mut restarted] = [4; 2].map(|it| Quotas::new(&config, it));
+        running.count_for_account((&event, Aged), MIN_BURST_BYTES, stopped_at, stopped_at);
+        let debts = AccountDebts::from_quotas(&running, Position(1), stopped_at);
+        debts.write_file(directory.path()).unwrap();
+        set_write_time(directory.path(), SystemTime::now() - Duration::from_secs(downtime_seconds));
+        AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
+        assert_eq!(count_admitted(&mut restarted, &event, now), expected_count);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue history/02")]
-fn a_reboot_renews_no_burst() {
-    let (event, directory) = (build_event_of_new_key(16 << 10), tempfile::tempdir().unwrap());
-    let [mut running, mut restarted] = [4; 2].map(|it| Quotas::new(&Config::default(), it));
-    let (stopped_at, now) = (Duration::from_secs(1000), Duration::from_secs(5));
-    running.count_for_account((&event, Aged), MIN_BURST_BYTES, stopped_at, stopped_at);
-    let debts = AccountDebts::from_quotas(&running, Position(1), stopped_at);
-    debts.write_file(directory.path()).unwrap();
-    AccountDebts::read_file(directory.path(), now).unwrap().add_to_quotas(&mut restarted);
-    let admitted_count = count_admitted(&mut restarted, &event, now);
+fn a_burst_at_the_end_of_a_downtime_is_not_renewed() {
+    let admitted_count = count_admitted_after_download("boot", MIN_BURST_BYTES, 300);
     assert!(admitted_count <= 63, "regression of history/02: {admitted_count} events");
     assert!(admitted_count <= 1, "known issue history/02: {admitted_count} events were admitted");
 }
@@ -434,6 +449,8 @@ fn a_reboot_keeps_only_the_debt_beyond_the_burst() {
         let [mut running, mut restarted] = [4; 2].map(|it| Quotas::new(&Config::default(), it));
         running.count_for_account((&event, Aged), MIN_BURST_BYTES + excess_bytes, now, now);
         AccountDebts::from_quotas(&running, Position(1), now).write_file(directory.path()).unwrap();
+        // The wall clock has gone backwards, so the length of the downtime is unknown.
+        set_write_time(directory.path(), SystemTime::now() + Duration::from_secs(86_400));
         let debts = AccountDebts::read_file(directory.path(), Timestamp::ZERO).unwrap();
         debts.add_to_quotas(&mut restarted);
         assert_eq!(count_admitted(&mut restarted, &event, Timestamp::ZERO), expected_count);
