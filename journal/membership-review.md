@@ -20,7 +20,7 @@ The first finding also made a clause of `is_current_checkpoint` unnecessary. It 
 | Limit | Why it stays |
 |---|---|
 | `q` retired keys forge receipts and pages up to their own `S`, also for a client that knows the chain | Old receipts must verify offline. The manual had named only verifiers without the chain |
-| With those keys, a faulty peer can attach a false state to true old entries, which halts a downloading server. Found by reading | The consistency proof covers the size and the root only. A fix must blame the sender where the ledger now halts |
+| With those keys, a faulty peer can attach a false state to true old entries, which halts a downloading server. Found by reading | [Fixed since](bugs/journal-11-forged-state-halts-a-download.md) |
 | Liars' announcements count toward `vote_version_percent`. A tenth of the members can then halt at the activation while `f` liars fall silent, and commits stop until they upgrade | Only a threshold of 100% avoids that, and one absent member would block it |
 | Any one member's proposal ends the time in which servers can go back, once 90% have upgraded | `vote_version_percent = 0` on `f + 1` honest servers prevents it |
 | Additions do not check `segment_bytes` against the member count, as the founding does | Every value from 1 MiB on suffices for 1,024 members |

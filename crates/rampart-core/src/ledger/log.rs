@@ -459,6 +459,35 @@ impl Log {
         self.unread_range.last = Position(0);
     }
 
+    /// Returns whether `state`, which only retired keys vouch for, agrees with all that can be checked
+    /// once `entries` are appended up to it. A block that ends with it then causes no halt (M10).
+    pub fn is_plausible_state<'a>(
+        &self,
+        chain: &rampart_types::ConfigurationChain,
+        state: &CertifiedState,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> bool {
+        let LogHead { commit_index, log_size, day, .. } = state.into();
+        let (start_size, control_state) = match &self.pending_base {
+            Some(base) => (base.get_log_size(), Some(&base.control_state)),
+            None => (self.head.log_size, self.control.get_state()),
+        };
+        let Some(mut control_state) = control_state.cloned() else { return false };
+        let mut expected_day = self.head.day;
+        let entries = entries.skip_while(|it| it.position <= start_size);
+        for entry in entries.take_while(|it| it.position <= log_size) {
+            control_state.apply_entry(entry);
+            expected_day = entry.day + u32::from(entry.get_event().is_none());
+        }
+        let handover = chain.find_last_handover().map(|it| it.certificate.checkpoint);
+        commit_index > self.get_executed_index()
+            && handover.is_some_and(|it| commit_index < it.commit_index)
+            && log_size >= self.executor.get_log_size().max(start_size)
+            && day == expected_day
+            // A later version may interpret the entries differently, which the append reports.
+            && (control_state.is_certified_by(state) || !control_state.is_version_supported())
+    }
+
     /// Appends a verified block of catch-up, which may start below the stored head.
     pub fn append_downloaded(&mut self, mut block: CertifiedBlock) -> Result<(), HaltReason> {
         let new_head = LogHead::from(&block.state);

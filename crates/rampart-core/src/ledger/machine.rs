@@ -442,7 +442,7 @@ impl Ledger {
         // The disk writes the blocks of earlier polls while this one appends.
         log.start_sync(effects);
         self.evidence.pruned.add_replaced_head(log)?;
-        self.catch_up.advance_log(log, sources, effects)?;
+        self.catch_up.advance_log(log, self.chain.get_chain(), sources, effects)?;
         log.reattach_blocks()?;
         log.start_sync(effects);
         if !self.fork_detector.is_fork_proven() {

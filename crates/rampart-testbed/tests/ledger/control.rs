@@ -115,6 +115,21 @@ fn an_unchanged_state_is_copied_twice_and_a_restart_still_reads_only_recent_entr
 }
 
 #[test]
+fn restart_needs_no_entry_a_minute_after_the_last_change_of_the_state() {
+    let (mut federation, _) = create_long_log();
+    federation.network.start(0);
+    let last_events = federation.create_votes(1);
+    federation.commit(&last_events);
+    // The manifest then covers that entry, so its damage does not end the log.
+    federation.commit_votes(3, 100);
+    federation.network.run_for(Duration::from_secs(62));
+    federation.network.stop(0);
+    corrupt_event(&federation.network.servers[0].disk, &last_events[0]);
+    federation.network.start(0);
+    assert_eq!(wait_for_state(&mut federation, 0).get_proposals().len(), 2);
+}
+
+#[test]
 fn restart_restores_the_origin_of_a_proposal_from_its_record_or_from_the_log() {
     for has_record in [true, false] {
         let mut federation = TestFederation::start(4, 1);

@@ -20,6 +20,7 @@ mod omitted_bodies;
 mod pruning;
 mod repair;
 mod replay_keys;
+mod retired_keys;
 mod serving;
 mod shard_restoration;
 mod snapshots;

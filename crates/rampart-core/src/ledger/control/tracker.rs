@@ -20,12 +20,15 @@ use rampart_types::{
     BodyPolicy, CertifiedState, ControlSummary, Digest, Entry, EventId, Federation, FederationId,
     Position, encode,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// A start reads one replay window of entries in any case. The control state adds this fraction.
 const COPIES_PER_REPLAY_WINDOW: u64 = 16;
 /// Keeps a tiny replay window from causing a write for every commit.
 const MIN_COPY_INTERVAL: u64 = 1024;
+/// A changed state is also copied after this time, so that a start on a quiet log needs no entry, which
+/// could be damaged. The peak load causes copies more often.
+const CHANGED_STATE_COPY_DELAY: Duration = Duration::from_secs(60);
 
 /// The result of the entries up to `position`.
 #[derive(Clone)]
@@ -53,6 +56,10 @@ pub(in crate::ledger) struct ControlTracker {
     /// The state that this process has written to each slot.
     copied_digests: [Option<Digest>; 2],
     reported_summary: Option<ControlSummary>,
+    /// The summary that a start finds without reading entries, if it is known.
+    copied_summary: Option<ControlSummary>,
+    /// Since when the state differs from that.
+    changed_at: Option<Timestamp>,
 }
 
 /// Returns the state of the newest intact snapshot that the stored log continues.
@@ -139,6 +146,8 @@ impl ControlTracker {
         let replay_window = federation.get_parameters().replay_window;
         Ok(Self {
             federation_id: federation.id,
+            copied_summary: is_restored.then(|| current.state.get_summary()),
+            changed_at: None,
             current,
             is_restored,
             older_copies: if is_restored { Vec::new() } else { copies },
@@ -248,7 +257,14 @@ impl ControlTracker {
     pub fn publish_state(&mut self, writer: &mut RecordWriter, effects: &mut Effects) {
         let Some(state) = self.get_state().cloned() else { return };
         let StateCopy { position, slot, .. } = &mut self.current;
-        if *position >= self.last_copy_position + self.copy_interval {
+        let summary = Some(state.get_summary());
+        if summary != self.copied_summary {
+            self.changed_at.get_or_insert(effects.now);
+        }
+        if *position >= self.last_copy_position + self.copy_interval
+            || self.changed_at.is_some_and(|time| effects.now >= time + CHANGED_STATE_COPY_DELAY)
+        {
+            (self.copied_summary, self.changed_at) = (summary, None);
             (self.last_copy_position, *slot) = (*position, 1 - *slot);
             let digest = state.get_digest();
             if self.copied_digests[*slot as usize].replace(digest) == Some(digest) {

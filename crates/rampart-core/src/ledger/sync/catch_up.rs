@@ -9,7 +9,8 @@ use crate::ledger::{HaltReason, LedgerConfig, StoreError};
 use crate::protocol::{Commit, DataRequest, LedgerReport, LogChunk, PositionRange};
 use crate::{Context, Timestamp};
 use rampart_types::{
-    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, Entry, Event, Position, ServerIndex,
+    CertifiedState, Checkpoint, CommitCertificate, CommitIndex, ConfigurationChain, Entry, Event,
+    Position, ServerIndex,
 };
 use std::collections::BTreeMap;
 
@@ -224,6 +225,7 @@ impl CatchUp {
     pub fn advance_log(
         &mut self,
         log: &mut Log,
+        chain: &ConfigurationChain,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
@@ -231,7 +233,7 @@ impl CatchUp {
             log.certify(target)?;
         }
         log.download_end = self.get_target_size().unwrap_or_default();
-        self.append_blocks(log, sources, effects)?;
+        self.append_blocks(log, chain, sources, effects)?;
         let head = log.get_head();
         if self.get_target_index() <= Some(head.commit_index) {
             // A peer's state may have extended the download beyond the target.
@@ -251,6 +253,7 @@ impl CatchUp {
     fn append_blocks(
         &mut self,
         log: &mut Log,
+        chain: &ConfigurationChain,
         sources: &mut Sources,
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
@@ -267,7 +270,14 @@ impl CatchUp {
                 && LogHead::from(entry.get()).log_size <= download.get_complete_size()
             {
                 let state = entry.remove();
-                if can_end_block(log, &state)? {
+                // Stolen keys can sign any state beside the true size and root, which must halt nobody.
+                let is_trusted = self.anchor.as_ref() == Some(&state)
+                    || chain.is_current_checkpoint(&state.certificate.checkpoint)
+                    || chain.is_witnessed(&state.certificate);
+                if (is_trusted
+                    || log.is_plausible_state(chain, &state, download.iter_verified_entries()))
+                    && can_end_block(log, &state)?
+                {
                     let block = download.take_block(state);
                     let events = block.entries.iter().filter_map(Entry::get_event);
                     let event_ids = events.map(Event::get_id).collect();

@@ -333,6 +333,11 @@ impl Download {
         last_state
     }
 
+    /// Iterates over the verified entries that are in no block yet.
+    pub fn iter_verified_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.verified_chunks.iter().flat_map(|chunk| chunk.entries.as_slice())
+    }
+
     /// Removes the entries up to `state`, whose log size must be at most the complete size.
     pub fn take_block(&mut self, state: CertifiedState) -> CertifiedBlock {
         let log_size = state.certificate.checkpoint.log_size;
