@@ -5,6 +5,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A mirror is the ledger with HTTP in place of peer links](mirrors.md)
 - [Reads of a server that may have missed an erasure order](unconfirmed-reads.md)
+- [A server that cannot confirm its log serves no entries](unconfirmed-reads.md)
+- [A second reading of the tests that changed since 0.4.0](review-of-changed-tests.md)
 - [A stall must not feed itself](retried-events.md)
 - [A switch replaces only the consensus machine, and repeats the start-up handshake](switch.md)
 - [Accounts in memory](account-tables.md)
@@ -75,6 +77,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Servers that stayed behind](lagging-servers.md)
 - [Shares of the API](api-shares.md)
 - [Signature verification and the coin](signature-verification.md)
+- [Seeds run three times as fast, and a backlog of seals is no stall](simulator-throughput.md)
 - [Simulation](simulation.md)
 - [Spreading a hot server's payload](hot-servers.md)
 - [Store entries once, after their certificate](one-fsync-per-commit.md)

@@ -11,7 +11,7 @@ After a change, `/v1/members` had the next configuration under a label before it
 Requests that need them wait, at most until 2 s after the start, and then get 503 `unavailable`. Retries of saved events and entries with a body need none. A ledger that halts still reads and publishes the state.
 Only the status falls back, to the newest verified configuration, because released clients cannot decode `null` there.
 
-A second test by a model then found `configuration_number` 0 until the DAG had started (fix-41), and a member with rotated keys logged `joining`. Both now follow the control state too. The test checks the number, but passed once without that fix: only the script of fix-41 showed the race.
+A second test by a model then found `configuration_number` 0 until the DAG had started (fix-41), and a member with rotated keys logged `joining`. Both now follow the control state too. A restart shows that only in a race, so `a_member_without_a_dag_reports_the_configuration_of_its_log` holds the server in that state with `resume follow`. It fails without the fix.
 
 **Tests.** `member_changes::unknown_state`.
 

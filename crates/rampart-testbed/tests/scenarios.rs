@@ -84,6 +84,7 @@ define_scenario_tests! {
     one_way_link_recovers: "one-way-link",
     lossy_links_keep_committing: "lossy-links",
     distant_server_is_not_censored: "distant-server",
+    liars_censor_no_busy_server: "censorship",
     absent_server_resumes_catch_up: "long-absence",
     server_catches_up_over_saturated_uplinks: "saturated-uplinks",
     batches_for_few_servers_stall_nobody: "partial-batches",

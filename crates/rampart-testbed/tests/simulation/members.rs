@@ -407,3 +407,19 @@ fn an_exclusion_outlasts_switches_and_restarts_while_a_majority_knows_of_it() ->
     simulation.converge()?;
     Ok(())
 }
+
+/// The liar is stopped during the change, so the next DAG cannot detect it again.
+#[test]
+fn an_invalid_signer_stays_known_under_its_next_index_after_a_switch() -> TestResult {
+    let mut scenario = create_member_scenario(7, 8);
+    let liar = ServerIndex(1);
+    scenario.liars = [(liar, vec![Behaviour::BadShares])].into();
+    let mut simulation = start_simulation(scenario)?;
+    let get_signers = |simulation: &Simulation| get_view(simulation, 5).consensus.invalid_signers;
+    simulation.run_until("server 5 detects the liar", |it| get_signers(it) == build_set([1]))?;
+    simulation.stop_server(liar);
+    change_members(&mut simulation, build_set(1..8))?;
+    wait_for_dag(&mut simulation, build_set([5]), 1)?;
+    assert_eq!(get_signers(&simulation), build_set([0]));
+    Ok(())
+}

@@ -103,6 +103,18 @@ fn commits_take_under_5_seconds_while_liars_reveal_their_vertices_to_one_server(
     assert_known_delay("K23", latencies.max().unwrap(), MAX_LATENCY, 16);
 }
 
+/// The liars and the followers exceed `f`, so the hidden vertices complete every quorum until a recall.
+#[test]
+fn followers_vote_again_while_liars_reveal_their_vertices_to_one_server() {
+    let report = run_model(
+        "--servers 31 --round-interval-ms 200 --max-round-interval-ms 400 --uplink-mbit 5 --rate 30 \
+         --warm-up-seconds 16 --seconds 4 --onset-round 48 --behaviour reveal-to-one --seed 1 \
+         --slow-server-count 2 --slow-server-cpu-percent 100 --slow-server-shortage-start-seconds 0",
+    );
+    assert_refused_percent(&report, 0);
+    assert!(report.quantiles[1] < Duration::from_secs(2), "{report:?}");
+}
+
 /// Below 32 servers there are no version checks, so the honest vertices reference the twins.
 const REFERENCED_TWIN_ARGUMENTS: &str = "--servers 31 --uplink-mbit 0.6 --rate 5 \
     --warm-up-seconds 6 --onset-round 15 --behaviour equivocate-per-server,wide-vertices";

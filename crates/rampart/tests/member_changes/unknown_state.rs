@@ -61,6 +61,22 @@ fn the_first_replies_after_a_restart_have_the_active_parameters() {
     }
 }
 
+/// After `resume follow`, a server stays in the state that precedes the first DAG of every restart.
+#[test]
+fn a_member_without_a_dag_reports_the_configuration_of_its_log() {
+    let mut federation = TestFederation::start(4, 4);
+    federation.pass_proposal(&[0, 1, 2], "--set moderation_min_age=200");
+    federation.wait_for_members(&[0, 1, 2, 3], 1);
+    federation.kill(0);
+    let refusal = federation.run_as(0, "resume follow --epoch 1").stderr;
+    let option = refusal[refusal.rfind("--discard-after").unwrap()..].trim_end();
+    federation.run_as(0, &format!("resume follow --epoch 1 {option}")).expect_success();
+    federation.start_server(0);
+    federation.wait_for_cause(0, "epoch_not_started");
+    let status = Probe::new(&federation.cluster, 0).fetch_status().body;
+    assert_eq!((status.round.0, status.configuration_number), (0, ConfigurationNumber(1)));
+}
+
 #[test]
 fn the_members_are_those_at_the_position_of_the_reply() {
     let federation = TestFederation::start(4, 4);

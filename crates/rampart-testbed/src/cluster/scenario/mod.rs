@@ -10,7 +10,7 @@ mod runner;
 
 use crate::cluster::checker::{CheckOptions, MergedHistory};
 use crate::cluster::history::TimeMs;
-use crate::cluster::load::{Detail, Load, LoadPlan, Workload, build_runtime};
+use crate::cluster::load::{ClientOptions, Detail, Load, LoadPlan, Workload, build_runtime};
 use crate::cluster::network::enter_namespace;
 use crate::cluster::report::{NetworkMeter, Report};
 use crate::server_list::ServerList;
@@ -125,7 +125,11 @@ async fn execute_scenario(
         seed,
         duration: Duration::from_millis(MAX_DURATION_MS),
         start_unix_ms: None,
-        options: section.clients.clone(),
+        // More copies of a late event would hide a server that censors or stalls it.
+        options: ClientOptions {
+            hedge_server_count: section.clients.hedge_server_count.or(Some(1)),
+            ..section.clients.clone()
+        },
         detail: DETAIL,
         replacements: Vec::new(),
         history_path: None,

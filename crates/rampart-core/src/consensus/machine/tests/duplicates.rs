@@ -88,3 +88,24 @@ fn retried_events_return_their_share_of_a_burst_within_the_round() {
     let is_raised = |output: ConsensusOutput| matches!(output, ConsensusOutput::Status(it) if it.max_submitted_bytes > max_bytes * 5 / 4);
     assert!(server.poll_outputs(Duration::from_millis(2)).into_iter().any(is_raised));
 }
+
+#[test]
+fn an_abandoned_own_event_waits_for_no_batch_unless_that_is_delivered() {
+    for commit in [None, Some(1)] {
+        let fixture = Fixture::new();
+        let (mut server, event) = (fixture.start_server(Vec::new()), fixture.sign_event());
+        let Consensus { mempool, view, effects, .. } = &mut server;
+        view.now = Duration::from_secs(1);
+        mempool.submit_events(view, vec![event.clone()]);
+        assert!(mempool.take_batch(view, effects, Round(1)).is_some());
+        let id = &view.context.federation.id;
+        let batch = Batch::decode_and_append(id, Vec::new(), [&*event].into_iter()).unwrap();
+        let slot = (Round(1), view.context.own_index);
+        mempool.duplicates.index.add_batch(slot, &batch, commit.map(CommitIndex));
+        mempool.abandon_batches(view);
+        view.now += Duration::from_secs(1);
+        let is_proposed = mempool.take_batch(view, effects, Round(2)).is_some();
+        assert!(mempool.duplicates.take_diverted(&mut effects.counters).is_empty(), "{commit:?}");
+        assert_eq!(is_proposed, commit.is_none());
+    }
+}

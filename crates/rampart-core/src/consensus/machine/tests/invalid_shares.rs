@@ -82,6 +82,29 @@ fn each_share_is_checked_once_and_a_late_certificate_repeats_no_check() {
 }
 
 #[test]
+fn a_search_ends_although_each_check_outlasts_the_reset_interval_and_liars_repeat_their_shares() {
+    let fixture = Fixture::with_size(SERVER_COUNT.into());
+    let mut server = fixture.start_paced_server();
+    let checkpoint = execute_commit(&fixture, &mut server, 1).checkpoint;
+    let mut checks = Vec::new();
+    let is_certified = (0..20).any(|minute| {
+        let now = Duration::from_secs(60 * minute);
+        add_shares(&fixture, &mut server, checkpoint, |_| true, is_liar);
+        for check in std::mem::take(&mut checks) {
+            server.handle_input(now, ConsensusInput::SharesChecked(Box::new(check)));
+        }
+        add_shares(&fixture, &mut server, checkpoint, |_| true, is_liar);
+        for output in server.poll_outputs(now) {
+            if let ConsensusOutput::CheckShares(check) = output {
+                checks.push(check.run());
+            }
+        }
+        has_certificate(1)(&server)
+    });
+    assert!(is_certified);
+}
+
+#[test]
 fn liars_that_start_in_turn_and_alternate_cause_one_search_each() {
     let fixture = Fixture::with_size(SERVER_COUNT.into());
     let mut server = fixture.start_paced_server();
