@@ -77,7 +77,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Servers that stayed behind](lagging-servers.md)
 - [Shares of the API](api-shares.md)
 - [Signature verification and the coin](signature-verification.md)
-- [Seeds run three times as fast, and a backlog of seals is no stall](simulator-throughput.md)
+- [Seeds run faster, and the remaining stalls are backlogs of seals](simulator-throughput.md)
 - [Simulation](simulation.md)
 - [Spreading a hot server's payload](hot-servers.md)
 - [Store entries once, after their certificate](one-fsync-per-commit.md)

@@ -1,4 +1,4 @@
-# Seeds run three times as fast, and a backlog of seals is no stall
+# Seeds run faster, and the remaining stalls are backlogs of seals
 
 A model made all runs and readings below, on a machine with a load average of 60 to 120.
 
@@ -33,7 +33,7 @@ All three run protocol version 8, whose execution counts a record only for the f
 | Repeat the records of later segments in every round under version 8 | At best 1.5 seals a round, which 4001030437 would still miss. It adds traffic for a load that no real federation has |
 | Draw small segments only with version 9 | Every upgraded federation seals under version 8 first |
 | A timeout for each seal | It was tried and removed, because it accepts any slow rate |
-| Chosen: `simulate` repeats the timeout while version 8 seals at least once in `2 * (wave_length + 4)` rounds | |
+| Chosen: with `--allow-known-issues`, `simulate` repeats the timeout while version 8 seals at least once in `2 * (wave_length + 4)` rounds | |
 
-That requires half of the rate that version 8 allows. It covers only the checks on the disks, and only a backlog that existed when the faults ended. The summary counts such runs, and the tests in CI keep the fixed timeout.
+That requires half of the rate that version 8 allows. It covers only the checks on the disks, and only a backlog that existed when the faults ended. The summary lists such seeds. It was the default at first, but that made the checker more tolerant than before, so these seeds still fail without the option.
 `the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains` checks that a backlog which stops still fails.

@@ -17,4 +17,5 @@ What remains is to stop the copies with the old ID, and each way to do that cost
 The copy also [outlasted the liar's last batch](journal-05-late-copy-in-a-recycled-file.md), which is fixed.
 
 **Test.** `orders::an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event` is expected to fail, and requires that no other file has the body. Its control has no liars.
-The convergence check still searches the write-ahead log, so such seeds fail.
+The convergence check still searches the write-ahead log. At its deadline, `simulate --allow-known-issues` stops the liars that it sees sending an erased body, and every copy must then go.
+Seed 9314100478 showed that this needs no special behaviour: an excluded equivocator proposes its unordered batches again for as long as its exclusion lasts.

@@ -53,6 +53,9 @@ pub struct SimulateArguments {
     /// Add, remove and replace members and rotate keys during each run
     #[arg(long, conflicts_with_all = ["sustained", "control_events", "switches"])]
     member_changes: bool,
+    /// Repeats the timeout of a run that shows the known issue seed-08 or erase-04, and lists its seed.
+    #[arg(long)]
+    allow_known_issues: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
@@ -92,7 +95,7 @@ impl SimulateArguments {
         let draw = if self.sustained { Scenario::draw_sustained } else { Scenario::draw };
         let scenario = Scenario {
             planted_bug: self.planted_bug,
-            allows_seal_backlog: true,
+            allows_known_issues: self.allow_known_issues,
             ..draw(seed, self.servers)
         };
         let selected = modifiers.into_iter().filter(|(is_selected, _)| *is_selected);
@@ -154,7 +157,6 @@ pub fn run_simulate(arguments: SimulateArguments) -> anyhow::Result<()> {
         progress.inc(1);
         let summary = result.ok()?;
         features.extend((summary.follower_entry_count > 0).then_some("followers"));
-        features.extend(summary.has_awaited_seal_backlog.then_some("seal backlog"));
         features
             .extend((summary.checkpoint.commit_index.get_epoch().0 > 0).then_some("later epoch"));
         Some(PassedRun { seed, server_count, features, elapsed: run_started_at.elapsed(), summary })
@@ -184,6 +186,11 @@ fn print_totals(runs: &[PassedRun]) {
     };
     println!("runs by committee size: {run_counts:?}");
     println!("runs by feature: {feature_counts:?}");
+    for PassedRun { seed, summary, .. } in runs {
+        for issue in &summary.known_issues {
+            println!("seed {seed} shows {issue}, and fails without --allow-known-issues");
+        }
+    }
     println!(
         "{} actions, {} rounds, {} commits, {} entries, {} days, {} changes",
         sum(|run| run.action_count),

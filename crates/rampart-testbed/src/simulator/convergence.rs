@@ -1,10 +1,11 @@
 //! The liveness check: once faults end, a quorum must save every admitted event and end a day.
 
 use super::checker::Violation;
+use super::sealing::SealProgress;
 use super::{Operators, Scenario, Simulation, SlowServers, workload::Obligation};
 use rampart_core::consensus::ConsensusCounters;
 use rampart_types::{Checkpoint, CommitIndex, Day, Position, Round, ServerIndex, ServerSet};
-use std::{fmt::Write, time::Duration};
+use std::{collections::BTreeSet, fmt::Write, time::Duration};
 
 /// The round intervals after which a condition that does not hold counts as a stall.
 pub(super) const TIMEOUT_ROUND_COUNT: u32 = 4000;
@@ -25,8 +26,8 @@ pub struct RunSummary {
     pub action_count: u64,
     /// The times that the honest processes which still run have become followers.
     pub follower_entry_count: u64,
-    /// Whether the timeout was repeated; see [`Scenario::allows_seal_backlog`].
-    pub has_awaited_seal_backlog: bool,
+    /// Those for which the timeout was repeated; see [`Scenario::allows_known_issues`].
+    pub known_issues: BTreeSet<&'static str>,
     pub round: Round,
     pub configuration_number: rampart_types::ConfigurationNumber,
     /// The newest checkpoint that an honest server has served.
@@ -107,6 +108,7 @@ impl Simulation {
         let deadline = healed_at + step * TIMEOUT_ROUND_COUNT + delay * TIMEOUT_DELAY_COUNT;
         let (mut first_scan_at, mut next_scan_at) = (None, healed_at);
         let (mut scan_deadline, mut seal_progress) = (deadline, self.get_seal_progress());
+        let mut known_issues = BTreeSet::new();
         let servers = loop {
             let servers =
                 (running_servers & self.get_members()) - self.checker.get_double_signers();
@@ -128,9 +130,9 @@ impl Simulation {
                 let Some(unmet_goal) = unmet_goal else { break servers };
                 tracing::debug!(time = ?now, unmet_goal, "scan disks");
                 if now > scan_deadline {
-                    if !self.is_draining_seal_backlog(seal_progress, segment_count) {
-                        return Err(self.build_stall(unmet_goal));
-                    }
+                    let issue =
+                        self.handle_known_issue(&unmet_goal, seal_progress, segment_count)?;
+                    known_issues.insert(issue.ok_or_else(|| self.build_stall(unmet_goal))?);
                     seal_progress = self.get_seal_progress();
                     scan_deadline += deadline - healed_at;
                 }
@@ -150,10 +152,26 @@ impl Simulation {
             action_count: self.action_count,
             configuration_number: self.checker.get_control_state().get_configuration().number,
             follower_entry_count: self.sum_counters(|it| it.follower_entry_count),
-            has_awaited_seal_backlog: scan_deadline > deadline,
+            known_issues,
             round: views.map(|view| view.consensus.round).max().unwrap_or_default(),
             checkpoint: self.checker.get_latest_checkpoint().expect("a commit is served"),
         })
+    }
+
+    /// Returns the known issue that explains `unmet_goal`, and ends its cause unless that ends by itself.
+    fn handle_known_issue(
+        &mut self,
+        unmet_goal: &str,
+        seal_progress: SealProgress,
+        segment_count: u64,
+    ) -> Result<Option<&'static str>, Violation> {
+        if !self.scenario.allows_known_issues {
+            return Ok(None);
+        }
+        if self.is_draining_seal_backlog(seal_progress, segment_count) {
+            return Ok(Some("known issue seed-08"));
+        }
+        Ok(self.stop_repeating_liars(unmet_goal)?.then_some("known issue erase-04"))
     }
 
     /// Describes the first condition that does not hold yet.

@@ -1,9 +1,11 @@
 //! Random erasure orders, and the check that exactly the enacted bodies leave every disk (E3 to E5).
 
+use super::checker::Violation;
 use super::network::draw_exponential;
 use super::scenario::{choose, create_random};
 use super::simulation::Action;
 use super::{Scenario, Simulation};
+use memchr::memmem::Finder;
 use rampart_core::ledger::ServedLog;
 use rampart_storage::Disk;
 use rampart_types::crypto::{AccountSigner, verify_events};
@@ -21,6 +23,10 @@ const POLICY_KEY_COUNT: usize = 3;
 fn create_policy_signer(key_index: usize) -> AccountSigner {
     AccountSigner::for_test_account(1_000_000 + key_index as u64)
 }
+
+const BODY_REMOVAL_GOAL: &str = "removes the erased bodies from";
+/// The round intervals within which a liar that keeps a body in a write-ahead log sends it again.
+const REPETITION_ROUND_COUNT: u32 = 400;
 
 impl Scenario {
     /// Sets an erasure policy of three keys, of which two approve an order.
@@ -40,6 +46,15 @@ impl Scenario {
         self.orders_per_second = choose(random, &[2.0, 5.0, 15.0]);
         self.with_erasure_policy(choose(random, &[0, 0, 1, 2]), choose(random, &[3, 1000, 1000]))
     }
+}
+
+/// Returns a searcher for each event of `entries` that has a body.
+fn build_body_finders<'a>(entries: &[&'a Entry]) -> Vec<Finder<'a>> {
+    // A stub has the same header, followed by a hash.
+    (entries.iter().filter_map(|it| it.get_event()))
+        .filter(|it| !it.is_stub() && it.get_body_length() >= 8)
+        .map(|it| Finder::new(it.as_bytes()))
+        .collect()
 }
 
 impl Simulation {
@@ -110,11 +125,7 @@ impl Simulation {
 
     /// Ignores `archived-*` files, which a server only reports.
     fn find_body_copies(&self, server: ServerIndex, entries: &[&Entry]) -> Option<String> {
-        // A stub has the same header, followed by a hash.
-        let finders: Vec<_> = (entries.iter().filter_map(|it| it.get_event()))
-            .filter(|it| !it.is_stub() && it.get_body_length() >= 8)
-            .map(|it| memchr::memmem::Finder::new(it.as_bytes()))
-            .collect();
+        let finders = build_body_finders(entries);
         let disk = self.get_disk(server);
         let has_body = |(name, length): &(String, u64)| {
             let bytes =
@@ -124,6 +135,31 @@ impl Simulation {
         let mut files =
             disk.list_files().ok()?.into_iter().filter(|it| !it.0.starts_with("archived-"));
         files.find(has_body).map(|(name, _)| name)
+    }
+
+    fn list_erased_entries(&self) -> Vec<&Entry> {
+        let policy = self.checker.get_control_state().get_body_policy();
+        self.checker.get_entries().iter().filter(|it| policy.drops_body(it)).collect()
+    }
+
+    /// If `unmet_goal` is a body in a write-ahead log, stops the liars that still send an erased body.
+    /// Returns whether there are any.
+    pub(super) fn stop_repeating_liars(&mut self, unmet_goal: &str) -> Result<bool, Violation> {
+        if !unmet_goal.contains(&format!("{BODY_REMOVAL_GOAL} wal-")) {
+            return Ok(false);
+        }
+        self.record_messages();
+        let first_index = self.get_sent_messages().len();
+        self.run_for(self.scenario.consensus_config.round_interval * REPETITION_ROUND_COUNT)?;
+        let finders = build_body_finders(&self.list_erased_entries());
+        let has_body = |bytes: Vec<u8>| finders.iter().any(|it| it.find(&bytes).is_some());
+        let liars: ServerSet = (self.get_sent_messages()[first_index..].iter())
+            .filter(|it| self.scenario.liars.contains_key(&it.sender))
+            .filter(|it| has_body(encode(&it.message)))
+            .map(|it| it.sender)
+            .collect();
+        liars.iter().for_each(|liar| self.stop_server(liar));
+        Ok(!liars.is_empty())
     }
 
     /// A server learns of seals only up to 16 segments ahead of the sealed ones, which a flood can exceed.
@@ -169,7 +205,7 @@ impl Simulation {
         if let Some(server) = servers.iter().find(|it| has_quorum && self.has_replaced_shard(*it)) {
             return Some(format!("server {server} removes the shards of replaced generations"));
         }
-        let erased_entries: Vec<_> = entries.iter().filter(|it| policy.drops_body(it)).collect();
+        let erased_entries = self.list_erased_entries();
         for server in servers.iter() {
             let log = self.get_log_reader(server)?.get_history_stores()?.log;
             let first = log.get_first_position();
@@ -187,7 +223,7 @@ impl Simulation {
                 ));
             }
             if let Some(name) = self.find_body_copies(server, &erased_entries) {
-                return Some(format!("server {server} removes the erased bodies from {name}"));
+                return Some(format!("server {server} {BODY_REMOVAL_GOAL} {name}"));
             }
         }
         None

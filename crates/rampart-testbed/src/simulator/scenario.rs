@@ -157,8 +157,8 @@ pub struct Scenario {
     pub switch_count: u32,
     /// See [`Self::with_latest_version`].
     pub activates_latest_version: bool,
-    /// Whether the convergence check waits for a backlog of seals that protocol version 8 drains at its full rate.
-    pub allows_seal_backlog: bool,
+    /// Whether the convergence check repeats its timeout if it observes the cause of seed-08 or erase-04.
+    pub allows_known_issues: bool,
     /// See [`Self::with_member_changes`]. Without it, every server of `committee` is a founder.
     pub member_changes: Option<super::MemberChanges>,
     pub faults: Vec<Fault>,
@@ -256,7 +256,7 @@ impl Scenario {
             orders_per_second: 0.0,
             switch_count: 0,
             activates_latest_version: false,
-            allows_seal_backlog: false,
+            allows_known_issues: false,
             member_changes: None,
             faults: Vec::new(),
             fault_duration: ROUND_INTERVAL * 40,

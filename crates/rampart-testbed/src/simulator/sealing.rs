@@ -98,8 +98,7 @@ impl Simulation {
             (end.sealed_count.saturating_sub(start.sealed_count), (end.round - start.round.0).0);
         let max_round_count =
             2 * (state.build_parameters().wave_length + SEAL_OVERHEAD_ROUND_COUNT);
-        self.scenario.allows_seal_backlog
-            && !self.scenario.activates_latest_version
+        !self.scenario.activates_latest_version
             && state.get_configuration().protocol_version == GENESIS_PROTOCOL_VERSION
             && start.sealed_count < segment_count
             && (1..=seal_count * max_round_count).contains(&round_count)

@@ -275,6 +275,14 @@ fn an_erased_body_leaves_the_write_ahead_log_while_a_liar_repeats_its_event() {
     assert!(name.is_none(), "known issue erase-04: {name:?} has the body");
 }
 
+/// In this seed an excluded equivocator proposes its unordered batches again and again.
+#[test]
+fn an_erased_body_leaves_the_write_ahead_log_once_the_liar_that_repeats_it_stops() -> TestResult {
+    let scenario = Scenario::draw(9_314_100_478, None).with_drawn_features();
+    run_scenario(Scenario { allows_known_issues: true, ..scenario })?;
+    Ok(())
+}
+
 /// Saves an event at `server`, and calls `leave_dag` while its round is recent. Returns a file of
 /// `server` that still has the body 30 s after its order is enacted.
 fn find_copy_after_leaving(

@@ -234,10 +234,10 @@ fn seeds_with_votes_on_several_segments_keep_every_promise() {
 
 /// Converges under protocol version 8 with a backlog of 30 seals, and a timeout of 4 s.
 fn converge_with_backlog(
-    allows_seal_backlog: bool,
+    allows_known_issues: bool,
     refuses_shards: bool,
 ) -> TestResult<RunSummary> {
-    let mut scenario = Scenario { allows_seal_backlog, ..create_sealing_scenario(4) };
+    let mut scenario = Scenario { allows_known_issues, ..create_sealing_scenario(4) };
     scenario.consensus_config.round_interval = std::time::Duration::from_millis(1);
     (scenario.parameters.day_min_duration_ms, scenario.load.events_per_second) = (1000, 600.0);
     let mut simulation = Simulation::new(scenario)?;
@@ -253,9 +253,10 @@ fn converge_with_backlog(
 
 #[test]
 fn the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains() {
-    assert!(converge_with_backlog(true, false).unwrap().has_awaited_seal_backlog);
-    for (allows_seal_backlog, refuses_shards) in [(false, false), (true, true)] {
-        let failure = converge_with_backlog(allows_seal_backlog, refuses_shards).unwrap_err();
+    let summary = converge_with_backlog(true, false).unwrap();
+    assert_eq!(summary.known_issues, ["known issue seed-08"].into());
+    for (allows_known_issues, refuses_shards) in [(false, false), (true, true)] {
+        let failure = converge_with_backlog(allows_known_issues, refuses_shards).unwrap_err();
         assert!(format!("{failure:?}").contains("is sealed"), "{failure:?}");
     }
 }
