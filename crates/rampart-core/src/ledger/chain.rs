@@ -22,6 +22,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// The time between two checks of all stored transitions, which replace the damaged ones.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
+/// The last changes of keys whose certificates go to a peer that may be on another branch.
+const SENT_HANDOVER_COUNT: usize = 3;
+
 /// Returns the stored element that leads to configuration `number`, without verifying it.
 pub(super) fn read_transition(
     log: &(impl ServedLog + ?Sized),
@@ -225,6 +228,16 @@ impl ChainFetcher {
         effects.multicast(sources.get_reachable(), LedgerMessage::Request(self.build_request()));
     }
 
+    /// Sends the certificates of the last changes of keys as evidence. A `peer` on another branch
+    /// cannot verify this server's later certificates, but knows the signers of one of these.
+    pub fn send_handovers(&self, peer: ServerIndex, effects: &mut Effects) {
+        let transitions = self.chain.list_transitions_after(ConfigurationNumber(0)).iter().rev();
+        let handovers = transitions.filter(|it| it.change.dealings_digest.is_some());
+        for transition in handovers.take(SENT_HANDOVER_COUNT) {
+            effects.send(peer, LedgerMessage::Evidence(Box::new(transition.certificate.clone())));
+        }
+    }
+
     /// Returns the request for the transition after the chain.
     pub fn build_request(&self) -> DataRequest {
         DataRequest::Transition(self.get_number() + 1)
@@ -357,6 +370,14 @@ fn compare_with_log(
         None if log_size > log.get_head().log_size && !is_voided(transition, &*log.store) => None,
         None => Some(false),
     }
+}
+
+/// Returns whether `log` has passed the final position of `transition` without that change. If its
+/// certificate is valid, it is then of another branch or a resume has voided it.
+pub(super) fn is_skipped_by(log: &Log, transition: &Transition) -> bool {
+    transition.certificate.checkpoint.log_size <= log.get_head().log_size
+        && (log.control.get_state())
+            .is_some_and(|it| it.get_configuration().number < transition.change.number)
 }
 
 /// Returns whether a later epoch has started before the final position of `transition`.

@@ -14,8 +14,8 @@ use crate::protocol::{ForkProof, LedgerMessage, LedgerReport};
 use crate::{Context, Timestamp};
 use rampart_types::api::EvidenceOutcome;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, Digest, Epoch, Position, ServerIndex, ServerSet,
-    encode,
+    Checkpoint, CommitCertificate, CommitIndex, ConfigurationChain, Digest, Epoch, Position,
+    ServerIndex, ServerSet, encode,
 };
 use std::time::Duration;
 
@@ -123,10 +123,11 @@ impl EvidenceTracker {
         }
     }
 
-    /// Takes the unverified `certificate` that a peer passes on.
+    /// Takes the unverified `certificate` that a peer passes on. Only one of the newest members of
+    /// `chain` can become pending.
     pub fn handle_message(
         &mut self,
-        log: &Log,
+        (log, chain): (&Log, &ConfigurationChain),
         sender: ServerIndex,
         certificate: CommitCertificate,
         effects: &mut Effects,
@@ -135,7 +136,11 @@ impl EvidenceTracker {
             && self.limiter.admit_message(sender, effects.now)
             && match assess_certificate(log, &certificate) {
                 EvidenceOutcome::Consistent | EvidenceOutcome::Outdated => false,
-                EvidenceOutcome::Pending => self.is_above_pending(&certificate),
+                EvidenceOutcome::Pending => {
+                    let committee_digest = chain.get_latest_configuration().committee_digest;
+                    certificate.checkpoint.committee_digest == committee_digest
+                        && self.is_above_pending(&certificate)
+                }
                 EvidenceOutcome::Conflicting => true,
             };
         let (verifier, statement) = (&self.context.verifier, certificate.to_statement());

@@ -106,16 +106,17 @@ impl ForkDetector {
         self.send_state(log, self.connected_peers, effects);
     }
 
-    /// Sends the proof of a fork to the next peer, if that is due.
-    pub fn repeat_proof(&mut self, log: &Log, effects: &mut Effects) {
-        if effects.check_deadline(self.next_repeat_at) {
-            self.next_repeat_at = effects.now + REPEAT_INTERVAL;
-            let peers = self.connected_peers;
-            if let Some(peer) = peers.iter().min_by_key(|it| (*it <= self.last_recipient, *it)) {
-                self.last_recipient = peer;
-                self.send_state(log, ServerSet::from_iter([peer]), effects);
-            }
+    /// Sends the proof of a fork to the next peer, if that is due, and returns that peer.
+    pub fn repeat_proof(&mut self, log: &Log, effects: &mut Effects) -> Option<ServerIndex> {
+        if !effects.check_deadline(self.next_repeat_at) {
+            return None;
         }
+        self.next_repeat_at = effects.now + REPEAT_INTERVAL;
+        let peer =
+            self.connected_peers.iter().min_by_key(|it| (*it <= self.last_recipient, *it))?;
+        self.last_recipient = peer;
+        self.send_state(log, ServerSet::from_iter([peer]), effects);
+        Some(peer)
     }
 
     /// Fails if `certificate` and the head are out of order. Otherwise answers with a proof of this

@@ -2,7 +2,7 @@
 
 mod members;
 
-use super::chain::ChainFetcher;
+use super::chain::{ChainFetcher, is_skipped_by};
 use super::control::read_control_state;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
@@ -371,6 +371,17 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
+            LedgerMessage::Transition(transition) if is_skipped_by(&self.log, &transition) => {
+                if !is_forked {
+                    let stored = (&self.log, &**self.chain.get_chain());
+                    self.evidence.handle_message(
+                        stored,
+                        sender,
+                        transition.certificate,
+                        effects,
+                    )?;
+                }
+            }
             LedgerMessage::Transition(transition) => {
                 self.chain.handle_transition(
                     &mut *self.log.store,
@@ -398,6 +409,9 @@ impl Ledger {
                 }
             }
             LedgerMessage::LogRoot(certificate) => {
+                if !self.chain.get_chain().has_committee(&certificate.checkpoint.committee_digest) {
+                    self.chain.send_handovers(sender, effects);
+                }
                 self.fork_detector.handle_root(&self.log, sender, *certificate, effects)?;
             }
             LedgerMessage::PrefixProof(proof) => {
@@ -405,7 +419,8 @@ impl Ledger {
             }
             LedgerMessage::ForkProof(proof) => self.fork_detector.check_fork_proof(*proof)?,
             LedgerMessage::Evidence(certificate) => {
-                self.evidence.handle_message(&self.log, sender, *certificate, effects)?;
+                let stored = (&self.log, &**self.chain.get_chain());
+                self.evidence.handle_message(stored, sender, *certificate, effects)?;
             }
             LedgerMessage::Unavailable(request) | LedgerMessage::Refusal(request) => {
                 sources.handle_refusal(request, sender, effects.now);
@@ -485,7 +500,9 @@ impl Ledger {
         // A reply that contradicts this log may be valid on another branch.
         self.fork_detector.send_state(log, sources.take_excluded_peers(), effects);
         if self.fork_detector.is_fork_proven() {
-            self.fork_detector.repeat_proof(log, effects);
+            if let Some(peer) = self.fork_detector.repeat_proof(log, effects) {
+                self.chain.send_handovers(peer, effects);
+            }
         } else if log.get_served_day() == self.current_day.get_day() {
             self.poll_current_day()?;
         } else {
@@ -617,7 +634,8 @@ impl Ledger {
         let proof = reason.get_fork_proof().cloned();
         let outputs = &mut self.effects.outputs;
         outputs.retain(|output| {
-            proof.is_some() && matches!(output, LedgerOutput::Job(_) | LedgerOutput::Served(_))
+            use LedgerOutput::{Chain, Job, Peers, Served};
+            proof.is_some() && matches!(output, Job(_) | Served(_) | Chain(_) | Peers(_))
         });
         outputs.insert(0, LedgerOutput::Halted(reason));
         // The stored log is still served, with its parameters and its policy on bodies.

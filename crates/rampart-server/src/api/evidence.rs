@@ -70,13 +70,16 @@ async fn present_certificate(
 ) -> Result<EvidenceOutcome, ErrorReply> {
     let (chain, checkpoint) = (api.handle.get_chain(), certificate.checkpoint);
     let verify = move |_: &_| Ok(verify_certificate(&chain, certificate));
-    let certificate =
+    let (certificate, is_fork_evidence) =
         api.read_entries(lease.class, lease, VERIFICATION_COST_ENTRY_COUNT, verify).await??;
     let is_retired = checkpoint.committee_digest != api.handle.get_configuration().committee_digest;
     match assess_checkpoint(api, lease, checkpoint).await? {
-        // Retired keys may have been stolen, so their certificate must not stop this server (M10).
-        EvidenceOutcome::Conflicting if is_retired => Ok(EvidenceOutcome::Outdated),
-        EvidenceOutcome::Pending | EvidenceOutcome::Conflicting if !is_retired => {
+        // Retired keys may have been stolen, so they alone must not stop this server (M10).
+        EvidenceOutcome::Conflicting if is_retired && !is_fork_evidence => {
+            Ok(EvidenceOutcome::Outdated)
+        }
+        EvidenceOutcome::Pending if is_retired => Ok(EvidenceOutcome::Pending),
+        EvidenceOutcome::Pending | EvidenceOutcome::Conflicting => {
             api.handle.0.inboxes.ledger.push(LedgerInput::Evidence(Box::new(certificate)).into());
             let wait =
                 tokio::time::timeout(LEDGER_TIMEOUT, wait_for_ledger(api, lease, checkpoint));
@@ -86,23 +89,27 @@ async fn present_certificate(
     }
 }
 
+/// Returns the valid `certificate`, and whether it [is evidence of a fork](ConfigurationChain::is_fork_evidence).
 fn verify_certificate(
     chain: &ConfigurationChain,
     certificate: CommitCertificate,
-) -> Result<CommitCertificate, ErrorReply> {
+) -> Result<(CommitCertificate, bool), ErrorReply> {
+    if chain.is_fork_evidence(&certificate) {
+        return Ok((certificate, true));
+    }
     chain.verify_certificate(&certificate).map_err(|error| {
         let hint = match chain.has_committee(&certificate.checkpoint.committee_digest) {
             true => "",
             false => {
                 "; if it is this federation's, the log has lost a change of members or keys, \
-                      so also present a reply of /v1/configurations from before the loss"
+                 so also present a reply of /v1/configurations from before the loss"
             }
         };
         build_request_error(format!(
             "the certificate is not valid in this federation: {error}{hint}"
         ))
     })?;
-    Ok(certificate)
+    Ok((certificate, false))
 }
 
 async fn assess_checkpoint(

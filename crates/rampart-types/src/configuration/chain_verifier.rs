@@ -12,8 +12,8 @@ use std::sync::Arc;
 pub struct ChainVerifier {
     pub chain: Arc<ConfigurationChain>,
     pub inner: Arc<dyn Verifier>,
-    /// Whether a certificate of earlier members is valid. Their keys may have been stolen since, so
-    /// such a certificate must never halt a server.
+    /// Whether every certificate of earlier members is valid. Their keys may have been stolen since, so
+    /// only one that passes [`ConfigurationChain::is_fork_evidence`] may halt a server.
     pub accepts_retired_keys: bool,
 }
 
@@ -37,17 +37,15 @@ impl Verifier for ChainVerifier {
         let Statement::Checkpoint(checkpoint) = *statement else {
             return self.inner.verify_quorum(statement, quorum);
         };
-        if !self.accepts_retired_keys
-            && checkpoint.committee_digest != self.chain.get_latest_configuration().committee_digest
-        {
-            return Err(QuorumError::InvalidSignature);
+        let certificate = CommitCertificate { checkpoint, quorum: quorum.clone() };
+        if !self.accepts_retired_keys {
+            let is_valid = self.chain.is_fork_evidence(&certificate);
+            return is_valid.then_some(()).ok_or(QuorumError::InvalidSignature);
         }
-        self.chain
-            .verify_certificate(&CommitCertificate { checkpoint, quorum: quorum.clone() })
-            .map_err(|error| match error {
-                CertificateError::Quorum(error) => error,
-                CertificateError::CommitteeDigest { .. } => QuorumError::InvalidSignature,
-            })
+        self.chain.verify_certificate(&certificate).map_err(|error| match error {
+            CertificateError::Quorum(error) => error,
+            CertificateError::CommitteeDigest { .. } => QuorumError::InvalidSignature,
+        })
     }
 
     fn find_invalid_vertices(&self, vertices: &[&Vertex]) -> Vec<usize> {

@@ -290,3 +290,35 @@ fn stub_has_the_leaf_of_its_entry_and_decodes_only_on_request() {
         assert!(matches!(result, Err(EntryError::Stub(_))), "{result:?}");
     }
 }
+
+#[test]
+fn a_certificate_of_earlier_members_proves_a_fork_only_with_an_honest_present_signer() {
+    for (replaced_count, expected) in [(1, true), (3, false)] {
+        let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(2);
+        let (genesis, mut secrets) = deal_federation(4, PARAMETERS, None, rng);
+        let (other_genesis, new_secrets) = deal_federation(replaced_count, PARAMETERS, None, rng);
+        secrets.extend(new_secrets);
+        let mut log = TestLog::with_secrets(genesis.clone(), secrets);
+        let configuration = log.federation.configuration.clone();
+        let verifier = crypto::FederationVerifier::new(Federation::new(genesis).unwrap().into());
+        let mut chain = ConfigurationChain::new(configuration.clone(), Arc::new(verifier.unwrap()));
+        log.append_event(EventKind::Control, b"final", Verdict::Accepted);
+        let mut other_log = log.clone();
+        other_log.append_event(EventKind::Post, b"fork", Verdict::Accepted);
+        let transition = log.switch_configuration(ConfigurationChange {
+            removed_members: configuration.members[..replaced_count]
+                .iter()
+                .map(|it| it.id)
+                .collect(),
+            members: other_genesis.servers.iter().map(Member::from).collect(),
+            dealings_digest: Some(Digest([4; 32])),
+            ..configuration.create_empty_change()
+        });
+        chain.add_transition(transition).unwrap();
+        let mut certificate = other_log.build_receipt(2).certificate;
+        assert!(chain.verify_certificate(&certificate).is_err());
+        assert_eq!(chain.is_fork_evidence(&certificate), expected, "{replaced_count}");
+        certificate.checkpoint.log_root = Digest::default();
+        assert!(!chain.is_fork_evidence(&certificate));
+    }
+}

@@ -1,6 +1,7 @@
 //! Saved receipts that a client presents to servers which are behind them (R7).
 
 use crate::federation::TestFederation;
+use crate::forks::{copy_home, restore_home};
 use crate::support::mirror::{TestMirror, save_event};
 use crate::support::wait_until;
 use rampart_client::ServerClient;
@@ -64,10 +65,7 @@ fn a_receipt_with_its_chain_proves_a_rollback_to_before_a_rotation() {
     let directory = federation.cluster.get_directory().to_owned();
     save_event(&federation.cluster, &federation.urls[0]);
     federation.kill(0);
-    let mut copy = std::process::Command::new("cp");
-    assert!(
-        copy.args(["-a", "server-0", "backup"]).current_dir(&directory).status().unwrap().success()
-    );
+    copy_home(&federation, 0, "backup");
     federation.start_server(0);
     federation.cluster.wait_until_current(&[0]);
     federation.rotate_keys(&[0]);
@@ -77,9 +75,7 @@ fn a_receipt_with_its_chain_proves_a_rollback_to_before_a_rotation() {
     wait_until("the home has the chain", || chain_path.exists());
     fs::copy(chain_path, directory.join("chain.json")).unwrap();
     federation.kill(0);
-    fs::remove_dir_all(directory.join("server-0")).unwrap();
-    fs::rename(directory.join("backup"), directory.join("server-0")).unwrap();
-    federation.run_as(0, "confirm-intact").expect_success();
+    restore_home(&federation, 0, "backup");
     federation.start_server(0);
     federation.cluster.wait_until_current(&[0]);
     let url = &federation.urls[0];

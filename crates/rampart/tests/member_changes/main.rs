@@ -2,6 +2,7 @@
 
 mod evidence;
 mod federation;
+mod forks;
 mod keys;
 #[allow(dead_code)]
 #[path = "../api_cluster/mock_server.rs"]

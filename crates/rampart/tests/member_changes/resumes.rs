@@ -11,31 +11,32 @@ use std::fs;
 const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
 
 /// A day that ends while the members stop would give them logs of different lengths.
-fn start_federation(server_count: usize) -> TestFederation {
+pub fn start_federation(server_count: usize) -> TestFederation {
     TestFederation::start_with(4, server_count, |spec| {
         spec.parameters.day_min_duration_ms = 600_000;
         spec.parameters.gc_depth = 20;
     })
 }
 
-fn fetch_status(federation: &TestFederation, index: usize) -> Value {
+pub fn fetch_status(federation: &TestFederation, index: usize) -> Value {
     let result = federation.run(&format!("status --json --server {}", federation.urls[index]));
     serde_json::from_str(&result.stdout).unwrap_or_default()
 }
 
-fn remove_data(federation: &TestFederation, index: usize) {
+pub fn remove_data(federation: &TestFederation, index: usize) {
     fs::remove_dir_all(federation.get_home(index).get_data_directory()).unwrap();
 }
 
-fn run_step(federation: &TestFederation, index: usize, step: &str) -> CommandResult {
+pub fn run_step(federation: &TestFederation, index: usize, step: &str) -> CommandResult {
     federation.run_as(index, &format!("resume {step} --dir resume"))
 }
 
 /// Repeats a refused `step` with the `--discard-after` that the refusal prints.
-fn force_step(federation: &TestFederation, index: usize, step: &str) -> CommandResult {
+pub fn force_step(federation: &TestFederation, index: usize, step: &str) -> CommandResult {
     let refusal = run_step(federation, index, step).stderr;
     let (_, position) = refusal.rsplit_once("--discard-after ").expect(&refusal);
-    run_step(federation, index, &format!("{step} --discard-after {}", position.trim()))
+    let position = position.split_whitespace().next().unwrap();
+    run_step(federation, index, &format!("{step} --discard-after {position}"))
 }
 
 /// Saves an event, stops founder 0, passes the proposal with `options`, and removes the `data/` of all

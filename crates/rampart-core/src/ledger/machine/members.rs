@@ -156,6 +156,9 @@ impl Ledger {
             let situation =
                 Situation { log, chain, connected_peers, is_lagging, has_assigned_history };
             membership.poll(&situation, &self.record_writer, effects);
+        } else if let Some(state) = log.control.get_state() {
+            // The resume that follows a fork needs the coin share, also on an emptied disk.
+            membership.poll_coins(state, false, &self.record_writer, effects);
         }
         Ok(())
     }

@@ -354,16 +354,7 @@ impl Membership {
             return;
         }
         self.create_member(&*keyring, state, effects);
-        self.start_job(state, situation.is_lagging, effects);
-        let active_digest = state.get_configuration().dealings_digest;
-        for coin in &mut self.coins {
-            coin.send_steps(
-                Some(coin.dealings.digest) != active_digest,
-                self.request_timeout / 2,
-                writer,
-                effects,
-            );
-        }
+        self.poll_coins(state, !situation.is_lagging, writer, effects);
         let (day, rank_delay) = (situation.log.get_head().day, self.request_timeout / 2);
         let has_step = self.enactor.observe_state((state, day), own_id, rank_delay, effects.now)
             || self.candidate_secrets.is_some()
@@ -373,6 +364,26 @@ impl Membership {
             self.next_records_at = effects.now + self.request_timeout / POLLS_PER_TIMEOUT;
             effects.schedule_poll(self.next_records_at);
             self.send_records(&*keyring, situation, state, effects);
+        }
+    }
+
+    /// Derives and recovers this member's coin shares, and computes dealings if it `may_deal`. It signs no record.
+    pub fn poll_coins(
+        &mut self,
+        state: &ControlState,
+        may_deal: bool,
+        writer: &RecordWriter,
+        effects: &mut Effects,
+    ) {
+        self.start_job(state, !may_deal, effects);
+        let active_digest = state.get_configuration().dealings_digest;
+        for coin in &mut self.coins {
+            coin.send_steps(
+                Some(coin.dealings.digest) != active_digest,
+                self.request_timeout / 2,
+                writer,
+                effects,
+            );
         }
     }
 

@@ -42,6 +42,23 @@ impl ConfigurationChain {
             && self.has_present_witness(self.select_checkpoint_signers(checkpoint), &quorum.signers)
     }
 
+    /// Returns whether `certificate` is valid, and proves a fork if it contradicts the log of its epoch:
+    /// the newest members have signed it, or earlier ones with an honest present member among them.
+    /// Those may have signed it beyond their transition, because another branch lacks that.
+    pub fn is_fork_evidence(&self, certificate: &CommitCertificate) -> bool {
+        let Checkpoint { committee_digest, commit_index, .. } = certificate.checkpoint;
+        if committee_digest == self.latest.committee_digest {
+            return self.verify_certificate(certificate).is_ok();
+        }
+        let signers = self.signer_sets.iter().rfind(|it| it.committee_digest == committee_digest);
+        // Honest members also sign the first checkpoint of a resume that is then abandoned.
+        commit_index > commit_index.get_epoch().get_start_index()
+            && signers.is_some_and(|signers| {
+                self.has_present_witness(signers, &certificate.quorum.signers)
+                    && self.verify_signers(signers, certificate).is_ok()
+            })
+    }
+
     /// Verifies `certificate` if it contradicts the last transitions from a later epoch.
     pub fn find_rollback(&self, certificate: &CommitCertificate) -> Option<ChainRollback> {
         let checkpoint = &certificate.checkpoint;
