@@ -87,7 +87,7 @@ test("short pages that arrive just before the hedge do not prolong a read", TEST
   };
   const client = await connectClient(context, [serveLatePages, serveBranch(branch, 150)]);
   assert.deepEqual((await client.fetchEntries({ kind: "post" })).entries, branch.entries);
-  assert.ok(pageCount < 15, `${pageCount} pages`);
+  assert.ok(pageCount < 4, `${pageCount} pages`);
 });
 
 test("later reads replace a witness whose page was short", TEST_OPTIONS, async (context) => {

@@ -127,7 +127,7 @@ async fn a_server_whose_full_pages_arrive_just_before_the_hedge_is_raced_by_anot
     });
     let (other, requests) = start_recording_server(&branch, "never");
     let client = FederationClient::new(branch.log.federation.clone(), [&url, &other.url]).unwrap();
-    let mut feed = client.follow_feed(Position(1)).with_last_position(Position(39));
+    let mut feed = client.follow_feed(Position(4)).with_last_position(Position(43));
     while !feed.read_entries().await.unwrap().is_empty() {}
     assert!(!list_request_times(&requests, "/v1/entries").is_empty());
 }
