@@ -7,4 +7,23 @@
 - **Test:** in `lookup.test.ts`, "a handshake of over 250 ms succeeds although the name's next address fails".
 - **Rerun:** all three calls succeed within 1.3 s.
 - **Cost:** it caused [fixtest26-01](fixtest26-01-typescript-unreachable-first-address.md). If the first address drops packets, the connection after a routing error of the last can still take 4 s longer. If the last address drops packets, the first request to a distant server times out, so the first `signEvent` fails. With a round trip above 4 s, only the last address can connect.
-- **Expected failure** for a last address that drops packets: "the first handshake stays open beside the attempt of the next address".
+
+## Later addresses that drop packets
+
+A pending connection learned of a working earlier address, but kept waiting for the last one. Each cancelled address is now probed at once.
+If the probe connects and the request has not within 300 ms more, the request restarts, and that address is tried first from then on.
+
+| The name's addresses; a handshake takes 1 s | First and second request before, in s | Now |
+|---|---|---|
+| Working, dropping | Fails after 15; 1.0 | 2.6; 1.0 |
+| Dropping, working, dropping | Fails after 15; 5.0 | 2.9; 1.0 |
+| Working, refusing | Fails; 2.6 | 2.6; 1.0 |
+| Both working | 1.3; 1.3 | 1.3; 1.0 |
+| Working, no route | 1.3; 1.0 | 1.3; 1.0 |
+
+One run each, on loopback with a firewall that drops each first SYN. Two attempts failed: restarting as soon as the probe connects, and waiting for the probe after a routing error.
+Each took one of the last two rows, which are the common ones, to 2.3 s, and so beyond a poll's 3 s on the minimum link.
+Racing the sockets in an agent of the client's own would need no second handshake, but would bypass the global agents, where users configure proxies.
+
+- **Tests:** the two in `lookup.test.ts` that end in "drops packets". The first replaces an expected failure that only counted lookups.
+- **Remains:** a dropping first address, followed by one without a route, still costs a first request 4 s. Proxies were not tested.

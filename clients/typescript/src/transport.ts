@@ -1,6 +1,7 @@
 // HTTP requests with `node:http` on Node.js, and with `fetch` elsewhere. No redirect is followed.
 // The `fetch` of Node.js decompresses any reply, and continues to do so after an abort.
 
+import type { LookupAddress } from "node:dns";
 import type { ClientRequest, IncomingMessage } from "node:http";
 import type { LookupFunction } from "node:net";
 import { nodeProcess } from "./bytes.js";
@@ -30,17 +31,15 @@ const MAX_INTERIM_RESPONSE_COUNT = 8;
 const MAX_FRAMING_BYTES = 128 << 10;
 /** The further framing bytes for each body byte. It excludes a long run of tiny chunks, each of which costs a callback. */
 const MAX_FRAMING_RATIO = 1 / 16;
-/** The time that each address of a distant origin gets for its TCP handshake. By default, Node.js cancels all but the last after 250 ms. */
+/** The time that a distant address gets for its TCP handshake. By default, Node.js cancels all but the last address after 250 ms. */
 const DISTANT_ATTEMPT_TIMEOUT_MS = 4000;
-/** The time that a refused request waits for the probes of its name's other addresses. */
+/** The time by which the handshakes of a name's addresses may differ. A refused request waits that long for the probes, and a probe for the request. */
 const PROBE_WAIT_MS = 300;
-/** The time after which a pending connection probes its cancelled addresses, so that the result precedes the reply timeout. */
-const PROBE_DELAY_MS = 3000;
 
-/** The origins whose connections use `DISTANT_ATTEMPT_TIMEOUT_MS`. */
-const distantOrigins = new Set<string>();
-/** The origin and address of each open probe. */
-const openProbeKeys = new Set<string>();
+/** For each origin, an address whose handshake Node.js has cancelled too early. It is tried first, with `DISTANT_ATTEMPT_TIMEOUT_MS`. */
+const distantAddresses = new Map<string, string>();
+/** The open probes, by origin and address. */
+const openProbes = new Map<string, Promise<boolean>>();
 const nodeNet = nodeProcess?.getBuiltinModule?.("node:net");
 const nodeHttp = nodeProcess?.getBuiltinModule?.("node:http");
 const nodeHttps = nodeProcess?.getBuiltinModule?.("node:https");
@@ -50,40 +49,43 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   const nodeModule = url.startsWith("https:") ? nodeHttps : nodeHttp;
   if (!nodeModule) return openFetchResponse(url, request, signal);
   const headers = { ...request.headers, "Accept-Encoding": "identity", "User-Agent": "rampart-client-typescript" };
+  const { origin } = new URL(url);
+  const distantAddress = distantAddresses.get(origin);
   const lookup: LookupFunction = (hostname, options, callback) => {
     const result = lookUpHost(hostname, options);
     request.onLookup?.(result);
-    void result.then((values) => callback(...values));
+    const computeRank = ({ address }: LookupAddress) => Number(address !== distantAddress);
+    void result.then(([error, addresses, family]) => callback(error, Array.isArray(addresses) ? [...addresses].sort((left, right) => computeRank(left) - computeRank(right)) : addresses, family));
   };
-  const { origin } = new URL(url);
-  const isDistant = distantOrigins.has(origin);
-  const options = { method: request.method, headers, lookup, autoSelectFamilyAttemptTimeout: isDistant ? DISTANT_ATTEMPT_TIMEOUT_MS : undefined };
+  const options = { method: request.method, headers, lookup, autoSelectFamilyAttemptTimeout: distantAddress ? DISTANT_ATTEMPT_TIMEOUT_MS : undefined };
   const outgoing = nodeModule.request(url, options);
-  let cancelledAttempts: { host: string; port: number }[] = [];
-  const probeCancelledAddresses = () => cancelledAttempts.forEach(({ host, port }) => probeAddress(origin, host, port));
+  /** The addresses whose handshakes Node.js has cancelled, while no byte of the request is sent. */
+  let cancelledAddresses: string[] = [];
   outgoing.on("socket", (socket) => {
     if (!socket.connecting) return;
-    // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
-    if (isDistant) socket.once("connectionAttemptTimeout", () => distantOrigins.delete(origin));
-    else socket.on("connectionAttemptTimeout", (host, port) => cancelledAttempts.push({ host, port }));
-    socket.once("connect", () => (cancelledAttempts = []));
-    socket.once("connectionAttemptTimeout", () => setTimeout(() => socket.destroyed || probeCancelledAddresses(), PROBE_DELAY_MS).unref());
+    socket.once("connect", () => (cancelledAddresses = []));
+    socket.on("connectionAttemptTimeout", (host, port) => {
+      // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
+      if (distantAddress) return void (distantAddresses.get(origin) === distantAddress && distantAddresses.delete(origin));
+      cancelledAddresses.push(host);
+      // The next address has started with the probe, so it drops packets if it takes much longer.
+      const restartRequest = () => cancelledAddresses.length > 0 && outgoing.destroy();
+      void probeAddress(origin, host, port).then((isReachable) => isReachable && setTimeout(restartRequest, PROBE_WAIT_MS).unref());
+    });
   });
   // The `signal` option would emit an error on a socket that may have returned to the pool.
   signal.addEventListener("abort", () => outgoing.destroy());
   return readNodeResponse(outgoing.end(request.body)).catch(async (error: unknown) => {
     // An address that connects but does not reply must not exclude the others.
-    if (isDistant && signal.reason instanceof TimeoutError) distantOrigins.delete(origin);
-    if (cancelledAttempts.length === 0) throw error;
-    if (signal.aborted || isConnectionRefused(error)) {
-      // The failure has another cause, so a cancelled address may be unreachable instead of distant.
-      probeCancelledAddresses();
-      signal.throwIfAborted();
+    if (distantAddress && signal.reason instanceof TimeoutError) distantAddresses.delete(origin);
+    if (cancelledAddresses.length === 0 || signal.aborted) throw error;
+    if (isConnectionRefused(error)) {
       // After a blocked event loop, the timer runs before the completion of a probe.
       await new Promise((resolve) => setTimeout(() => setImmediate(resolve), PROBE_WAIT_MS));
-      if (!distantOrigins.has(origin)) throw error;
+      // The failure has another cause, so a cancelled address may be unreachable instead of distant.
+      if (!distantAddresses.has(origin)) throw error;
     }
-    distantOrigins.add(origin);
+    if (!distantAddresses.has(origin)) distantAddresses.set(origin, cancelledAddresses[0]!);
     signal.throwIfAborted();
     return openResponse(url, request, signal);
   });
@@ -93,14 +95,16 @@ function isConnectionRefused(error: unknown): boolean {
   return error instanceof AggregateError && error.errors.some(({ code }: NodeJS.ErrnoException) => code === "ECONNREFUSED");
 }
 
-/** Adds `origin` to `distantOrigins` if `host` completes a handshake within `DISTANT_ATTEMPT_TIMEOUT_MS`. */
-function probeAddress(origin: string, host: string, port: number): void {
+/** Resolves to whether `host` completes a handshake within `DISTANT_ATTEMPT_TIMEOUT_MS`, and then adds it to `distantAddresses`. */
+function probeAddress(origin: string, host: string, port: number): Promise<boolean> {
   const key = `${origin} ${host}`;
-  if (openProbeKeys.has(key)) return;
-  openProbeKeys.add(key);
-  const socket = nodeNet!.connect({ host, port, timeout: DISTANT_ATTEMPT_TIMEOUT_MS }, () => distantOrigins.add(origin));
-  for (const eventName of ["connect", "timeout", "error"]) socket.on(eventName, () => socket.destroy());
-  socket.on("close", () => openProbeKeys.delete(key));
+  const connect = (resolve: (isReachable: boolean) => void) => {
+    const socket = nodeNet!.connect({ host, port, timeout: DISTANT_ATTEMPT_TIMEOUT_MS }, () => (distantAddresses.set(origin, host), resolve(true))).unref();
+    for (const eventName of ["connect", "timeout", "error"]) socket.on(eventName, () => socket.destroy());
+    socket.on("close", () => (openProbes.delete(key), resolve(false)));
+  };
+  if (!openProbes.has(key)) openProbes.set(key, new Promise(connect));
+  return openProbes.get(key)!;
 }
 
 async function readNodeResponse(outgoing: ClientRequest): Promise<HttpResponse> {

@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import dns, { type LookupAddress } from "node:dns";
+import { once } from "node:events";
 import http from "node:http";
-import { getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
+import { connect, getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 import { sendRequest } from "../src/http.js";
 import { Account, Client } from "../src/index.js";
 import { lookUpHost } from "../src/lookup.js";
@@ -89,12 +91,30 @@ test("a handshake of over 250 ms succeeds although the name's next address fails
   }
 });
 
-// It tests the mechanism, because loopback drops no packets: a cancelled handshake leaves only the last address.
-test("the first handshake stays open beside the attempt of the next address", TEST_OPTIONS, async (context) => {
+/** Makes `host` drop the handshakes for `port`: its listener never accepts, and has a full queue. */
+async function dropHandshakes(context: TestContext, host: string, port: number): Promise<void> {
+  const script = `const { parentPort, workerData } = require("node:worker_threads");
+    require("node:net").createServer().listen(workerData, () => (parentPort.postMessage(0), Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)));`;
+  const worker = new Worker(script, { eval: true, workerData: { host, port, backlog: 1 } });
+  await once(worker, "message");
+  const sockets = [0, 1].map(() => connect(port, host).on("error", () => undefined));
+  context.after(() => (sockets.forEach((socket) => socket.destroy()), worker.terminate()));
+  await Promise.all(sockets.map((socket) => once(socket, "connect")));
+}
+
+test("a handshake of over 250 ms succeeds although the name's next address drops packets", TEST_OPTIONS, async (context) => {
   const url = await startHttpServer(context, (_, response) => response.end());
-  const { mock } = installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
-  await sendRequest(url.replace("127.0.0.1", "first.test"), { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout });
-  assert.throws(() => assert.equal(mock.callCount(), 1, "known issue client7-04: the request needs a second connection"), /known issue client7-04/);
+  await dropHandshakes(context, "127.0.0.2", Number(new URL(url).port));
+  installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
+  await sendRequest(url.replace("127.0.0.1", "first.test"), { signal: context.signal });
+});
+
+test("a refused request is not repeated for a cancelled address that drops packets", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.end());
+  await dropHandshakes(context, "127.0.0.2", Number(new URL(url).port));
+  const { mock } = installAttemptTimeout(context, ["127.0.0.2", "127.0.0.3"]);
+  await assert.rejects(sendRequest(url.replace("127.0.0.1", "down.test"), { signal: context.signal }));
+  assert.equal(mock.callCount(), 1);
 });
 
 test("a reply timeout restores the default attempt timeout", TEST_OPTIONS, async (context) => {
