@@ -6,6 +6,7 @@ import { hasReason, requireCondition, VerificationError } from "./errors.js";
 import { type Federation, parseTransitions } from "./federation.js";
 import type { Certificate } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES, parseReply } from "./http.js";
+import { CHAIN_IMPORT_INTERVAL_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
 import { type Steps, timeSlicer } from "./steps.js";
 
@@ -24,11 +25,33 @@ function* addTransitions(chain: Federation, transitions: Transition[]): Steps<vo
   for (const transition of transitions) yield* chain.addTransitionInSteps(transition);
 }
 
+/** Finds the whole objects in the arrays of a JSON object that is still arriving. Only the parse of the whole reply reports malformed JSON. */
+export class ElementScanner {
+  private offset = 0;
+  private elementOffset = 0;
+  private depth = 0;
+  private isInString = false;
+
+  /** Returns the text of each element that has become complete in `body`, which is the reply so far. */
+  readElements(body: Uint8Array): string[] {
+    const texts = [];
+    for (; this.offset < body.length; this.offset++) {
+      const character = String.fromCharCode(body[this.offset]!);
+      if (character === '"') this.isInString = !this.isInString;
+      else if (this.isInString) this.offset += Number(character === "\\");
+      else if ("[{".includes(character) && ++this.depth === 3) this.elementOffset = this.offset;
+      else if ("]}".includes(character) && --this.depth === 2) texts.push(new TextDecoder().decode(body.subarray(this.elementOffset, this.offset + 1)));
+    }
+    return texts;
+  }
+}
+
 export class ChainFollower {
   /** If `f + 1` listed servers have left a transition without proof: its position, and one's certificate. */
   unprovenRollback?: { position: number; certificate: Certificate };
   /** The last unverified certificate of each server, by its URL. */
   private readonly serverCertificates = new Map<string, Certificate>();
+  private maxVerifiedNumber = 0;
 
   constructor(
     private readonly federation: Federation,
@@ -41,20 +64,47 @@ export class ChainFollower {
     if (this.federation.findContradictedNumber(certificate) !== undefined) await timeSlicer.runSteps(this.importTransitions([]));
   }
 
-  /** Imports the transitions of one server that follow configuration `number`. */
+  /** Returns a value that changes with each new verified transition, also before an import has ended. */
+  getProgress(): string {
+    return `${this.federation.configurationNumber}/${this.maxVerifiedNumber}`;
+  }
+
+  /** Returns whether a server has last shown retired signers, or an epoch before `knownEpoch`. */
+  hasOutdatedCertificate(url: string, knownEpoch: number): boolean {
+    const checkpoint = this.serverCertificates.get(url)?.checkpoint;
+    return checkpoint !== undefined && (getEpoch(checkpoint) < knownEpoch || !this.federation.isCurrentCheckpoint(checkpoint));
+  }
+
+  /** Imports the transitions of one server that follow configuration `number`. Those of a slow reply are imported as they arrive, so they outlast its cancellation, and prove its progress. */
   async downloadChain(url: string, number: number, signal: AbortSignal): Promise<void> {
     let pendingTransitions: Transition[] = [];
-    for (let isLastPage = false; !isLastPage; ) {
-      const reply = parseReply((await this.servers.sendRequest(url, `/v1/configurations?after=${number}`, { signal, maxBytes: MAX_LARGE_JSON_BYTES })).body);
-      const transitions = parseTransitions(reply);
+    const importPart = async (transitions: Transition[], isLastPart: boolean) => {
+      if (transitions.length === 0 && !isLastPart) return;
       for (const { change } of transitions) requireCondition(change.number === ++number, "configuration_number", `expected the transition to configuration ${number}`);
-      isLastPage = transitions.length === 0 || !(number < Number(reply.configuration_number));
       pendingTransitions = pendingTransitions.concat(transitions);
       // Without `signal`, so that a long chain is not verified anew for each request.
       const error = pendingTransitions.length > 0 && (await timeSlicer.runSteps(this.importTransitions(pendingTransitions)));
       if (!error) pendingTransitions = [];
-      // The next page may retire the keys that seem to void these transitions.
-      else if (isLastPage || !hasReason(error, "superseded")) throw error;
+      // The next part may retire the keys that seem to void these transitions.
+      else if (isLastPart || !hasReason(error, "superseded")) throw error;
+    };
+    for (let isLastPage = false; !isLastPage; ) {
+      const [firstNumber, scanner] = [number, new ElementScanner()];
+      let [imports, importTime] = [Promise.resolve(), performance.now()];
+      const onBodyProgress = (body: Uint8Array) => {
+        if (performance.now() - importTime < CHAIN_IMPORT_INTERVAL_MS) return;
+        const texts = scanner.readElements(body);
+        if (texts.length === 0) return;
+        importTime = performance.now();
+        imports = imports.then(() => importPart(parseTransitions(JSON.parse(`{"configurations":[${texts.join()}]}`)), false));
+        // The end of the request reports a failed import.
+        imports.catch(() => undefined);
+      };
+      const request = this.servers.sendRequest(url, `/v1/configurations?after=${number}`, { signal, maxBytes: MAX_LARGE_JSON_BYTES, onBodyProgress });
+      const reply = parseReply((await request.finally(() => imports)).body);
+      const transitions = parseTransitions(reply);
+      isLastPage = transitions.length === 0 || !(firstNumber + transitions.length < Number(reply.configuration_number));
+      await importPart(transitions.slice(number - firstNumber), isLastPage);
     }
   }
 
@@ -75,7 +125,10 @@ export class ChainFollower {
     const chain = this.federation.copyChain();
     for (const [index, transition] of transitions.entries()) {
       const error = yield* catchError(chain.addTransitionInSteps(transition));
-      if (!error) continue;
+      if (!error) {
+        this.maxVerifiedNumber = Math.max(this.maxVerifiedNumber, transition.change.number);
+        continue;
+      }
       if (!hasReason(error, "conflict")) return { chain, error };
       const commonNumber = transition.change.number - 1;
       const [knownChain, branch] = [chain.copyChain(), chain.copyChain(commonNumber)];

@@ -194,8 +194,9 @@ export class Client {
       throw hasReason(error, "conflict") || hasReason(error, "withheld") ? error : (prunedError ?? error);
     });
     const witnessCount = Math.min(this.federation.maxFaultyCount + 1, this.servers.urls.length);
-    if (receipt || absenceUrls.size >= witnessCount) return receipt;
-    throw prunedError ?? new ApiError(503, "unavailable", `only ${absenceUrls.size} of ${witnessCount} required servers report that the event is absent`);
+    const absenceCount = this.positionTracker.listWitnesses(absenceUrls).length;
+    if (receipt || absenceCount >= witnessCount) return receipt;
+    throw prunedError ?? new ApiError(503, "unavailable", `only ${absenceCount} of ${witnessCount} required servers report that the event is absent`);
   }
 
   /** Returns the verified receipt of the `day_end` entry of `day`, or undefined until it has ended. */
@@ -250,7 +251,7 @@ export class Client {
   }
 
   private findValue<T>(request: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
-    return findValue(this.servers, this.federation.maxFaultyCount, request);
+    return findValue(this.federation, this.servers, this.positionTracker, request);
   }
 
   /** Returns the first receipt from `request` that is valid, of the latest epoch and for the expected entry. */

@@ -18,6 +18,8 @@ export const POLL_TIMEOUT_MS = 3000;
 export const MAX_POLL_AGE_MS = 500;
 /** The wait for another server's chain, in multiples of the time that this server's checkpoint took. A liar's download so delays a fast link little. */
 export const CHAIN_WAIT_FACTOR = 4;
+/** The interval at which a chain that is still arriving is imported, and its progress is checked. */
+export const CHAIN_IMPORT_INTERVAL_MS = 100;
 /** The first delay of a backoff. */
 export const RETRY_DELAY_MS = 250;
 /** The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission. */

@@ -43,6 +43,8 @@ export class PositionTracker {
   private query?: Promise<number>;
   /** The certificates whose positions a poll has left unverified, by their servers' URLs. */
   private readonly polledCertificates = new Map<string, Certificate>();
+  /** The polled certificates whose servers have yet to deliver their chains. */
+  private readonly pendingCertificates = new Map<string, Certificate>();
   private readonly unresponsiveDeadlines = new Map<string, number>();
   /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
   private readonly failingUrls = new Set<string>();
@@ -52,7 +54,7 @@ export class PositionTracker {
     private readonly servers: ServerList,
   ) {
     this.chainFollower = new ChainFollower(federation, servers);
-    this.signerClaims = new SignerClaims(federation);
+    this.signerClaims = new SignerClaims(federation, this.chainFollower);
   }
 
   /** A transition that has arrived since the verification can show that retired keys have signed it. */
@@ -177,6 +179,7 @@ export class PositionTracker {
     const startTime = performance.now();
     const reply = await this.fetchServerCheckpoint(url, signal);
     const needsChain = () => !this.federation.hasCommittee(reply.certificate.checkpoint.committee_digest);
+    this.pendingCertificates.set(url, reply.certificate);
     // Without credible claims, a wait could let the poll confirm retired signers.
     if (needsChain() && this.chainDownload && this.signerClaims.hasCredibleClaims()) {
       const controller = new AbortController();
@@ -187,7 +190,26 @@ export class PositionTracker {
     const check = this.checkCommittee(url, reply.certificate, signal);
     if (isFirstDownload) this.chainDownload = check.catch(() => undefined).finally(() => (this.chainDownload = undefined));
     await check;
+    this.pendingCertificates.delete(url);
     return reply;
+  }
+
+  /** Ends a poll: waits for the chains that servers have announced, and records the certificates that the known chain verifies. */
+  async waitForChains(signal: AbortSignal): Promise<void> {
+    if (this.servers.urls.length === 1) return;
+    await this.signerClaims.waitForClaims(signal);
+    for (const [url, certificate] of this.pendingCertificates) {
+      if (!this.federation.hasExpectedSigners(certificate.checkpoint)) continue;
+      await timeSlicer.runSteps(this.recordCertificate(certificate), undefined, { isUrgent: true }).catch(() => undefined);
+      if (this.pendingCertificates.get(url) === certificate) this.pendingCertificates.delete(url);
+    }
+  }
+
+  /** Returns the servers of `urls` whose word counts for an absence: none while `f` is unknown, and none that has last shown retired signers or an earlier epoch. */
+  listWitnesses(urls: Iterable<string>): string[] {
+    // No poll updates the certificate of an only server.
+    if (this.servers.urls.length === 1) return [...urls];
+    return this.signerClaims.hasCredibleClaims() ? [] : [...urls].filter((url) => !this.chainFollower.hasOutdatedCertificate(url, this.getKnownEpoch()));
   }
 
   /** Verifies the JSON of a receipt, if necessary with the chain of its server. Its body may be withheld. */
@@ -234,8 +256,13 @@ export class PositionTracker {
 
   /** Starts the poll that `confirmEpoch` needs, so that it runs beside the caller's request. Returns the `requestTime` for that call. */
   startConfirmation(requestTime = performance.now()): number {
-    if (this.servers.urls.length > 1 && this.pollTime + MAX_POLL_AGE_MS < requestTime) void this.joinEpochPoll();
+    if (!this.isConfirmed(requestTime)) void this.joinEpochPoll();
     return requestTime;
+  }
+
+  /** Returns whether a poll that has ended is as recent as `requestTime`. */
+  isConfirmed(requestTime: number): boolean {
+    return this.servers.urls.length === 1 || this.pollTime + MAX_POLL_AGE_MS >= requestTime;
   }
 
   /** Precedes the use of a reply whose label has `state`. Waits for a poll of all servers that is as recent as `requestTime`, or as the reply if that server may have missed a resume. */
@@ -270,18 +297,27 @@ export class PositionTracker {
   private async askAllServers(request: (url: string, signal: AbortSignal) => Promise<void>, isComplete: () => boolean, callerSignal: AbortSignal): Promise<void> {
     const { urls } = this.servers;
     if (urls.length === 1) return;
-    const completion = new AbortController();
+    const completion = createSharedController();
+    let chainWait: Promise<void> | undefined;
+    const waitForChains = () => (chainWait ??= this.waitForChains(callerSignal).finally(() => (chainWait = undefined)));
     const askServer = async (url: string) => {
       const [controller, isResponsive] = [createSharedController(), this.isResponsive(url)];
       const { signal } = controller;
-      void sleepFor(isResponsive ? POLL_TIMEOUT_MS : HEDGE_DELAY_MS, AbortSignal.any([signal, callerSignal])).then(() => controller.abort(null));
-      try {
-        // One transient error of an honest server must not leave only the reply of a liar.
-        await request(url, signal).catch(async (error: unknown) => {
-          await sleepFor(RETRY_DELAY_MS, AbortSignal.any([signal, completion.signal]));
-          if (completion.signal.aborted) throw error;
-          await request(url, signal);
+      const lacksChain = () => !signal.aborted && this.signerClaims.hasOpenClaim(url);
+      void sleepFor(isResponsive ? POLL_TIMEOUT_MS : HEDGE_DELAY_MS, AbortSignal.any([signal, callerSignal])).then(async () => {
+        while (lacksChain() && !callerSignal.aborted) await waitForChains();
+        controller.abort(null);
+      });
+      const requestWithRetries = (failureCount: number): Promise<void> =>
+        request(url, signal).catch(async (error: unknown) => {
+          // One transient error of an honest server must not leave only the reply of a liar.
+          if (failureCount > 0 && !lacksChain()) throw error;
+          await sleepFor(computeRetryDelay(undefined, failureCount + 1), lacksChain() ? signal : AbortSignal.any([signal, completion.signal]));
+          if (completion.signal.aborted && !lacksChain()) throw error;
+          await requestWithRetries(failureCount + 1);
         });
+      try {
+        await requestWithRetries(0);
         this.unresponsiveDeadlines.delete(url);
       } catch {
         if (signal.aborted && isResponsive && !callerSignal.aborted) {
@@ -294,6 +330,9 @@ export class PositionTracker {
     };
     // The other requests continue, because a late reply still informs the next calls.
     await Promise.race([Promise.all(urls.map(askServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
+    // An open wait lacks the later claims.
+    await chainWait;
+    await waitForChains();
   }
 
   /** Records a valid reply outside a poll. */
@@ -317,21 +356,32 @@ export class PositionTracker {
     const awaitedUrls = new Set(this.hasPolled ? [] : urls);
     const errors = new Map<string, unknown>();
     let [isOptionalTimeoutOver, hasPreferredFailed] = [false, false];
+    // One server's epoch or chain can outdate the earlier replies.
+    const removeOutdatedReplies = () => currentUrls.forEach((url) => this.isAcceptable(certificates.get(url)) || currentUrls.delete(url));
+    let chainWait: Promise<void> | undefined;
+    const waitForChains = () => (chainWait ??= this.waitForChains(signal).finally(() => (chainWait = undefined)));
+    const endPoll = async () => {
+      // An open wait lacks the later claims.
+      await chainWait;
+      await waitForChains();
+      removeOutdatedReplies();
+      // Otherwise the chain has outdated all replies, and its sender's has yet to follow.
+      if (currentUrls.size > 0) controller.abort();
+    };
     const checkCompletion = () => {
-      // One server's epoch or chain can outdate the earlier replies.
-      for (const url of currentUrls) if (!this.isAcceptable(certificates.get(url))) currentUrls.delete(url);
+      removeOutdatedReplies();
       const isComplete =
         currentUrls.size > this.federation.maxFaultyCount
           ? awaitedUrls.size === 0 && (isOptionalTimeoutOver || hasPreferredFailed || !pendingUrls.has(urls[0]!))
           : isOptionalTimeoutOver && currentUrls.size > 0 && ![...pendingUrls].some((url) => this.isResponsive(url));
-      if (isComplete) controller.abort();
+      if (isComplete) void endPoll();
     };
     const limitFurtherReplies = async () => {
       await sleepFor(HEDGE_DELAY_MS, signal);
       isOptionalTimeoutOver = true;
       checkCompletion();
       await sleepFor(POLL_TIMEOUT_MS - HEDGE_DELAY_MS, signal);
-      controller.abort();
+      if (currentUrls.size > 0) await endPoll();
     };
     const pollServer = async (url: string) => {
       let fallbackTime: number | undefined;
@@ -354,7 +404,9 @@ export class PositionTracker {
           return isCurrent;
         } catch (error) {
           if (retryCount === MAX_RETRY_COUNT) this.failingUrls.add(url);
-          if (this.failingUrls.has(url) || performance.now() >= retryDeadline - RETRY_DELAY_MS) throw error;
+          // The wait bounds the retries for a chain.
+          if (urls.length > 1 && this.signerClaims.hasOpenClaim(url)) void waitForChains();
+          else if (this.failingUrls.has(url) || performance.now() >= retryDeadline - RETRY_DELAY_MS) throw error;
           if (url === urls[0]) hasPreferredFailed = true;
           if (retryCount > 0) awaitedUrls.delete(url);
           checkCompletion();
@@ -379,8 +431,9 @@ export class PositionTracker {
       }
     };
     // A DNS lookup has no inactivity timeout.
-    void sleepFor(2 * INACTIVITY_TIMEOUT_MS, signal).then(() => controller.abort(new Error(`no reply within ${2 * INACTIVITY_TIMEOUT_MS} ms`)));
+    void sleepFor(2 * INACTIVITY_TIMEOUT_MS, signal).then(endPoll).then(() => controller.abort(new Error(`no reply within ${2 * INACTIVITY_TIMEOUT_MS} ms`)));
     await Promise.all(urls.map(askServer));
+    await endPoll();
     controller.abort();
     this.federation.checkConflict();
     if (currentUrls.size === 0) {

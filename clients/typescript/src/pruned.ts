@@ -46,7 +46,7 @@ export class PrunedLogReader {
 
   /** Returns the receipt of `entry`, whose body may be withheld. */
   fetchReceipt({ position, id }: Entry): Promise<Receipt | undefined> {
-    return findValue(this.servers, this.federation.maxFaultyCount, async (url, callSignal) => {
+    return findValue(this.federation, this.servers, this.positionTracker, async (url, callSignal) => {
       const signal = AbortSignal.any([callSignal, this.signal]);
       const reply = await this.servers.sendRequest(url, `/v1/proofs/inclusion?position=${position}`, { signal, maxBytes: MAX_LARGE_JSON_BYTES });
       const { entry, proof, certificate } = parseReply(reply.body);

@@ -1,8 +1,10 @@
 // Point reads with failover.
 
 import { ApiError, hasReason } from "./errors.js";
+import type { Federation } from "./federation.js";
 import type { ServerState } from "./formats.js";
 import { computeRetryDelay, HEDGE_DELAY_MS, POLL_TIMEOUT_MS } from "./policy.js";
+import type { PositionTracker } from "./position.js";
 import type { ServerList } from "./servers.js";
 import { createSharedController, sleepFor } from "./timers.js";
 
@@ -35,12 +37,22 @@ export interface ServerStatus extends Record<string, unknown> {
 /**
  * Returns the first value that `request` gets from a server. The next server replaces a failed one, and `f + 1` are asked after the
  * hedge delay. Returns undefined after `not_found` from `f + 1` `current` servers, or from fewer once the others have failed or timed out.
+ * A poll precedes that, because it can raise `f`, or show that those servers are outdated.
  */
-export function findValue<T>(servers: ServerList, maxFaultyCount: number, request: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
+export function findValue<T>(federation: Federation, servers: ServerList, positionTracker: PositionTracker, request: (url: string, signal: AbortSignal) => Promise<T>): Promise<T | undefined> {
   const controller = createSharedController();
-  const [{ signal }, unusedUrls] = [controller, [...servers.urls]];
-  let [openCount, absenceCount] = [0, 0];
+  const [{ signal }, unusedUrls, requestTime, absenceTimes] = [controller, [...servers.urls], performance.now(), new Map<string, number>()];
+  let openCount = 0;
   return new Promise<T | undefined>((resolve, reject: (error: Error) => void) => {
+    const listWitnesses = () => positionTracker.listWitnesses(absenceTimes.keys());
+    const hasWeakQuorum = () => listWitnesses().length > federation.maxFaultyCount;
+    const checkAbsence = async (url: string) => {
+      await positionTracker.confirmEpoch(requestTime, undefined);
+      federation.checkConflict();
+      if (hasWeakQuorum()) return resolve(undefined);
+      await sleepFor(absenceTimes.get(url)! + POLL_TIMEOUT_MS - performance.now(), signal);
+      if (listWitnesses().includes(url)) resolve(undefined);
+    };
     const askNextServer = async (): Promise<void> => {
       const url = unusedUrls.shift();
       if (url === undefined || signal.aborted) return;
@@ -56,13 +68,16 @@ export function findValue<T>(servers: ServerList, maxFaultyCount: number, reques
       } catch (error) {
         if (hasReason(error, "conflict")) return reject(error as Error);
         const isAbsent = error instanceof ApiError && error.code === "not_found" && error.state === "current";
-        if (isAbsent && ++absenceCount > maxFaultyCount) return resolve(undefined);
-        if (isAbsent) void sleepFor(POLL_TIMEOUT_MS, signal).then(() => resolve(undefined));
+        if (isAbsent) absenceTimes.set(url, performance.now());
+        if (isAbsent && positionTracker.isConfirmed(requestTime) && hasWeakQuorum()) return resolve(undefined);
+        if (isAbsent) checkAbsence(url).catch(reject);
         if (--openCount > 0 || unusedUrls.length > 0) return askNextServer();
-        return absenceCount > 0 ? resolve(undefined) : reject(error as Error);
+        if (absenceTimes.size > 0) await positionTracker.confirmEpoch(requestTime, undefined);
+        if (listWitnesses().length > 0) return resolve(undefined);
+        reject(isAbsent ? new ApiError(503, "unavailable", `${url} reports an absence, but its keys or epoch may be outdated`) : (error as Error));
       }
     };
     void askNextServer();
-    void sleepFor(HEDGE_DELAY_MS, signal).then(() => Promise.all(Array.from({ length: Math.max(1, maxFaultyCount) }, askNextServer)));
+    void sleepFor(HEDGE_DELAY_MS, signal).then(() => Promise.all(Array.from({ length: Math.max(1, federation.maxFaultyCount) }, askNextServer)));
   }).finally(() => controller.abort());
 }

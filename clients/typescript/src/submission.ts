@@ -305,7 +305,9 @@ export class Submission {
   }
 
   private async confirmEpoch(requestTime: number, state: string | undefined): Promise<void> {
-    await Promise.race([this.positionTracker.confirmEpoch(requestTime, state), sleepFor(this.timeoutMs / 3, this.signal)]);
+    const isConfirmed = await Promise.race([this.positionTracker.confirmEpoch(requestTime, state).then(() => true), sleepFor(this.timeoutMs / 3, this.signal)]);
+    // A short timeout shortens the wait for silent servers, but not that for a chain.
+    if (!isConfirmed) await this.positionTracker.waitForChains(this.signal);
     this.signal.throwIfAborted();
   }
 

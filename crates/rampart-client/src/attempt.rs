@@ -155,10 +155,11 @@ impl Attempt {
     }
 }
 
-/// Returns whether `frame` has outcomes that a resume can void.
+/// Returns whether `frame` has outcomes that a resume can void, or that count toward `f + 1`.
 fn has_final_outcomes(frame: &BulkFrame) -> bool {
-    matches!(
-        frame.outcomes,
-        BulkOutcomes::Saved(_) | BulkOutcomes::Refused { code: ErrorCode::Expired, .. }
-    )
+    match frame.outcomes {
+        BulkOutcomes::Saved(_) => true,
+        BulkOutcomes::Refused { code, .. } => !code.is_transient(),
+        BulkOutcomes::Unknown { .. } => false,
+    }
 }

@@ -1,13 +1,15 @@
 //! Follows the chain of configurations from the genesis.
 
+use crate::policy::CHAIN_IMPORT_INTERVAL;
 use crate::{ClientError, ErrorCause, FederationClient, Rollback, ServerClient};
 use rampart_types::api::{ConfigurationsReply, ErrorCode, FeedCursor, ReceiptError};
 use rampart_types::{
     ChainError, CommitCertificate, Configuration, ConfigurationChain, ConfigurationNumber,
     Position, Transition,
 };
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use tokio::time::Instant;
 
 /// The reason that a client has stopped.
 struct ChainConflict {
@@ -127,14 +129,32 @@ impl FederationClient {
                 )),
             });
         }
-        let transitions = chain.list_transitions_after(ConfigurationNumber(0));
-        let last_checkpoint = transitions.last().map(|it| it.certificate.checkpoint);
+        // A poll may end before the downloads of the servers that have sent these certificates.
+        let is_extended =
+            chain.get_latest_configuration().number != self.get_configuration_number();
+        let mut candidates = Vec::from_iter(certificates.values().filter(|_| is_extended));
+        candidates.sort_by_key(|it| it.checkpoint.commit_index);
+        let newest_certificate = candidates.into_iter().rfind(|it| {
+            chain.is_current_checkpoint(&it.checkpoint) && chain.verify_certificate(it).is_ok()
+        });
         self.get_verifier().replace_chain(chain);
+        self.record_last_transition();
+        if let Some(certificate) = newest_certificate {
+            let _ = self.record_checkpoint(&certificate.checkpoint);
+        }
+        result
+    }
+
+    /// Records the position and the epoch that the chain proves.
+    pub(crate) fn record_last_transition(&self) {
+        let last_checkpoint = (self.get_verifier().get_chain())
+            .list_transitions_after(ConfigurationNumber(0))
+            .last()
+            .map(|it| it.certificate.checkpoint);
         if let Some(checkpoint) = last_checkpoint {
             // The error only means that a newer checkpoint is known.
             let _ = self.record_checkpoint(&checkpoint);
         }
-        result
     }
 
     /// Records the unverified latest certificate of `server`, and removes the transitions that it voids.
@@ -222,36 +242,112 @@ impl FederationClient {
         }
     }
 
-    /// Imports the transitions of `server` that follow configuration `number`.
+    /// Imports the transitions of `server` that follow configuration `number`. Those of a slow reply
+    /// are imported as they arrive, so they outlast its cancellation, and prove its progress.
     pub(crate) async fn download_chain(
         &self,
         server: &ServerClient,
-        mut number: ConfigurationNumber,
+        number: ConfigurationNumber,
     ) -> Result<(), ClientError> {
-        let mut transitions = Vec::new();
+        let mut download = ChainDownload { client: self, number, transitions: Vec::new() };
         loop {
-            let reply = server.get_configurations(number).await?.body;
-            let is_empty = reply.configurations.is_empty();
-            for transition in reply.configurations {
-                number.0 += 1;
-                if transition.change.number != number {
-                    let reason = format!("expected the transition to configuration {number}");
-                    return server.attribute_error(Err(ErrorCause::InvalidReply(reason)));
+            let (first_number, mut offset) = (download.number, 0);
+            let (mut import_time, mut result) = (Instant::now(), Ok(()));
+            let import_prefix = |body: &[u8]| {
+                if result.is_ok() && import_time.elapsed() >= CHAIN_IMPORT_INTERVAL {
+                    result = download.import_transitions(parse_prefix(body, &mut offset), false);
+                    import_time = Instant::now();
                 }
-                transitions.push(transition);
-            }
-            let is_last_page = is_empty || number >= reply.configuration_number;
-            match (!transitions.is_empty()).then(|| self.import_chain(transitions.clone())) {
-                // The next page may retire the keys that seem to void these transitions.
-                Some(Err(ChainError::Void(_))) if !is_last_page => {}
-                Some(Err(error)) => {
-                    return server.attribute_error(Err(ErrorCause::from_invalid_reply(error)));
-                }
-                _ if is_last_page => return Ok(()),
-                _ => transitions.clear(),
+            };
+            let reply = server.read_configurations(first_number, import_prefix).await;
+            server.attribute_error(result)?;
+            let ConfigurationsReply { configuration_number, configurations } = reply?.body;
+            let is_last_page = configurations.is_empty()
+                || first_number.0 + configurations.len() as u32 >= configuration_number.0;
+            let remainder =
+                configurations.into_iter().skip((download.number.0 - first_number.0) as usize);
+            server
+                .attribute_error(download.import_transitions(remainder.collect(), is_last_page))?;
+            if is_last_page {
+                return Ok(());
             }
         }
     }
+
+    /// Returns the indexes of the servers whose word counts for no absence or refusal: those that
+    /// have last shown retired signers or an earlier epoch, or all while `f` is unknown.
+    pub(crate) fn list_outdated_servers(&self) -> BTreeSet<usize> {
+        // No poll updates the certificate of an only server.
+        if self.servers.len() == 1 {
+            return BTreeSet::new();
+        }
+        let (epoch, certificates) = (self.get_known_epoch(), self.lock_server_certificates());
+        let chain = self.get_verifier().get_chain();
+        let lacks_chain = self.lock_signer_claims().has_credible_claims(&chain);
+        let is_outdated = |certificate: &CommitCertificate| {
+            let checkpoint = &certificate.checkpoint;
+            checkpoint.commit_index.get_epoch() < epoch || !chain.is_current_checkpoint(checkpoint)
+        };
+        let has_outdated_certificate = |index: usize| {
+            certificates.get(&self.servers[index].request_url).is_some_and(is_outdated)
+        };
+        (0..self.servers.len()).filter(|it| lacks_chain || has_outdated_certificate(*it)).collect()
+    }
+}
+
+/// The progress of one server's chain.
+struct ChainDownload<'a> {
+    client: &'a FederationClient,
+    /// The last configuration that has arrived.
+    number: ConfigurationNumber,
+    /// The transitions that have arrived, and are not in the client's chain.
+    transitions: Vec<Transition>,
+}
+
+impl ChainDownload<'_> {
+    fn import_transitions(
+        &mut self,
+        transitions: Vec<Transition>,
+        is_last_part: bool,
+    ) -> Result<(), ErrorCause> {
+        if transitions.is_empty() && (!is_last_part || self.transitions.is_empty()) {
+            return Ok(());
+        }
+        for transition in transitions {
+            self.number.0 += 1;
+            if transition.change.number != self.number {
+                let reason = format!("expected the transition to configuration {}", self.number);
+                return Err(ErrorCause::InvalidReply(reason));
+            }
+            self.transitions.push(transition);
+        }
+        match self.client.import_chain(self.transitions.clone()) {
+            // The next part may retire the keys that seem to void these transitions.
+            Err(ChainError::Void(_)) if !is_last_part => {}
+            Err(error) => return Err(ErrorCause::from_invalid_reply(error)),
+            Ok(()) => self.transitions.clear(),
+        }
+        Ok(())
+    }
+}
+
+/// Returns the whole transitions after `offset` in the start of a [`ConfigurationsReply`], and advances
+/// `offset`, which is 0 at first. Only the parse of the whole reply reports malformed JSON.
+fn parse_prefix(body: &[u8], offset: &mut usize) -> Vec<Transition> {
+    let (mut transitions, is_separator) = (Vec::new(), |byte: &u8| b"[,]".contains(byte));
+    if *offset == 0 {
+        *offset = body.iter().position(|byte| *byte == b'[').unwrap_or(0);
+    }
+    while *offset > 0
+        && let Some(index) = body[*offset..].iter().position(is_separator)
+        && let start = *offset + index + 1
+        && let mut values = serde_json::Deserializer::from_slice(&body[start..]).into_iter()
+        && let Some(Ok(transition)) = values.next()
+    {
+        transitions.push(transition);
+        *offset = start + values.byte_offset();
+    }
+    transitions
 }
 
 /// Returns whether the same request may succeed later.

@@ -113,6 +113,7 @@ impl FederationClient {
             preferred_index: Arc::default(),
             is_stalled: Arc::default(),
         };
+        client.record_last_transition();
         Ok(client.with_retry_config(retry_config))
     }
 

@@ -54,7 +54,7 @@ impl ServerClient {
         response: Response,
         reply_timeout: Duration,
     ) -> Result<Federation, ClientError> {
-        let body = read_body(response, MAX_REPLY_BYTES, reply_timeout, drop).await;
+        let body = read_body(response, MAX_REPLY_BYTES, reply_timeout, |_, _| ()).await;
         self.attribute_error(body.and_then(|body| {
             let text = str::from_utf8(&body).map_err(ErrorCause::from_invalid_reply)?;
             Federation::from_json(text).map_err(ErrorCause::from_invalid_reply)

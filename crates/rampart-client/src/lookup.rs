@@ -14,7 +14,7 @@ use rampart_types::{
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Mutex, OnceLock};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 impl FederationClient {
     /// Returns the verified receipt of an event. `None` is the word of `f + 1` servers with the whole
@@ -74,7 +74,9 @@ impl FederationClient {
                 result = Ok(Some(reply.body.clone()));
             }
         }
-        let absences = absences.lock().expect("no holder of the lock panics");
+        let mut absences = absences.lock().expect("no holder of the lock panics");
+        let outdated_indexes = self.list_outdated_servers();
+        absences.retain(|index, _| !outdated_indexes.contains(index));
         let (absence_count, witness_count) = (absences.len(), self.count_witnesses());
         match (result, withheld_error.get(), pruned_reply.get(), absences.first_key_value()) {
             (Ok(Some(receipt)), ..) => Ok(Some(receipt)),
@@ -192,37 +194,62 @@ impl FederationClient {
     }
 
     /// Races `request`, which returns a value or the label of a server that has none. The result is
-    /// `None` on the word of `f + 1` `current` servers, or of fewer after the poll timeout.
+    /// `None` on the word of `f + 1` `current` servers, or of fewer after the poll timeout. A poll
+    /// precedes that, because it can raise `f`, or show that those servers are outdated.
     async fn find_value<T, F: Future<Output = Result<Result<T, Label>, ClientError>>>(
         &self,
         request: impl Fn(usize) -> F,
     ) -> Result<Option<T>, ClientError> {
-        let (sender, mut absences) = mpsc::unbounded();
+        let ((sender, mut receiver), request_time) = (mpsc::unbounded(), Instant::now());
         let (request, sender) = (&request, &sender);
         let race = self.race_servers(|index| async move {
             let result = request(index).await?.map_err(|label| {
-                if label.state == ServerState::Current {
-                    sender.unbounded_send(()).expect("the receiver outlives the race");
+                if label.state != ServerState::Current {
+                    return ErrorCause::from_outdated_label(label);
                 }
-                ErrorCause::from_outdated_label(label)
+                let absence = (index, Instant::now());
+                sender.unbounded_send(absence).expect("the receiver outlives the race");
+                let message =
+                    "the server reports an absence, but its keys or epoch may be outdated";
+                ErrorCause::from_code(label, ErrorCode::Unavailable, message.into())
             });
             self.servers[index].attribute_error(result)
         });
-        let mut is_absent = false;
+        let mut absences = Vec::new();
+        let list_witness_times = |absences: &[(usize, Instant)]| {
+            let outdated_indexes = self.list_outdated_servers();
+            let witnesses = absences.iter().filter(|it| !outdated_indexes.contains(&it.0));
+            Vec::from_iter(witnesses.map(|it| it.1))
+        };
         let wait_for_absences = async {
-            is_absent = absences.next().await.is_some();
-            let other_absences = absences.by_ref().take(self.get_weak_quorum() - 1);
-            let _ = timeout(POLL_TIMEOUT, other_absences.count()).await;
+            absences.extend(receiver.next().await);
+            self.start_poll_unless_confirmed(request_time);
+            self.poll_unless_confirmed(request_time).await;
+            loop {
+                let times = list_witness_times(&absences);
+                let absence = match times.first() {
+                    _ if times.len() >= self.get_weak_quorum() => None,
+                    Some(time) => {
+                        timeout_at(*time + POLL_TIMEOUT, receiver.next()).await.unwrap_or(None)
+                    }
+                    None => receiver.next().await,
+                };
+                let Some(absence) = absence else { return };
+                absences.push(absence);
+            }
         };
         let error = match select(pin!(race), pin!(wait_for_absences)).await {
             Either::Left((Ok(value), _)) => return Ok(Some(value)),
             Either::Left((Err(error), _)) => Some(error),
             Either::Right(_) => None,
         };
+        receiver.close();
+        absences.extend(receiver.collect::<Vec<_>>().await);
+        if !absences.is_empty() {
+            self.poll_unless_confirmed(request_time).await;
+        }
         self.check_chain()?;
-        absences.close();
-        is_absent |= absences.next().await.is_some();
-        error.filter(|_| !is_absent).map_or(Ok(None), Err)
+        error.filter(|_| list_witness_times(&absences).is_empty()).map_or(Ok(None), Err)
     }
 
     /// Like [`Self::find_value`]. The poll for a later epoch follows the race, in which a false

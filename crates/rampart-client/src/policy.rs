@@ -23,6 +23,8 @@ pub(crate) const MAX_POLL_AGE: Duration = Duration::from_millis(500);
 /// The wait for another server's chain, in multiples of the time that this server's checkpoint took.
 /// A liar's download so delays a fast link little.
 pub(crate) const CHAIN_WAIT_FACTOR: u32 = 4;
+/// The interval at which a chain that is still arriving is imported, and its progress is checked.
+pub(crate) const CHAIN_IMPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The delay after a transient refusal without a longer `Retry-After`.
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The limit on a backoff and on `Retry-After`, so that a liar cannot suspend a submission.

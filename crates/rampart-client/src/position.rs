@@ -1,16 +1,18 @@
 //! The end of the log, found without trusting any one server.
 
-use crate::claims::SignerClaims;
 use crate::continuity::check_epoch;
 use crate::policy::{
-    CHAIN_WAIT_FACTOR, HEDGE_DELAY, INACTIVITY_TIMEOUT, MAX_POLL_AGE, MIN_RETRY_DELAY, POLL_TIMEOUT,
+    CHAIN_WAIT_FACTOR, HEDGE_DELAY, INACTIVITY_TIMEOUT, MAX_POLL_AGE, MIN_RETRY_DELAY,
+    POLL_TIMEOUT, compute_backoff,
 };
 use crate::{ClientError, ErrorCause, FederationClient};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::future::{Either, FusedFuture, select};
+use futures::stream::{FuturesUnordered, pending};
+use futures::{FutureExt, StreamExt};
 use rampart_types::api::{ErrorCode, FeedCursor, Label, ServerState};
 use rampart_types::{Checkpoint, Epoch, Position, merkle::MerkleFrontier};
 use std::sync::{MutexGuard, atomic::Ordering};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// The states of the servers that have sent a valid checkpoint.
@@ -60,7 +62,7 @@ impl FederationClient {
                 return self.fetch_live_position(result).await;
             }
             sleep(self.retry_config.retry_delay).await;
-            result = self.poll_checkpoints(RequiredReply::Current).await.unwrap_or(result);
+            result = self.poll_checkpoints(RequiredReply::Current, None).await.unwrap_or(result);
         }
         Ok(self.get_known_position())
     }
@@ -111,7 +113,7 @@ impl FederationClient {
         let config = self.retry_config;
         let deadline = Instant::now() + config.attempt_timeout.min(config.submit_timeout);
         loop {
-            let result = self.poll_checkpoints(required_reply).await;
+            let result = self.poll_checkpoints(required_reply, None).await;
             match result.as_ref().err().and_then(ClientError::get_overload_delay) {
                 Some(delay) if Instant::now() + delay < deadline => sleep(delay).await,
                 _ => return result,
@@ -119,9 +121,11 @@ impl FederationClient {
         }
     }
 
+    /// `max_deadline` ends a poll without the required reply. Only a chain can delay it further.
     async fn poll_checkpoints(
         &self,
         required_reply: RequiredReply,
+        max_deadline: Option<Instant>,
     ) -> Result<CheckpointPoll, ClientError> {
         let (start_time, silent_indexes) = (Instant::now(), self.lock_silent_indexes().clone());
         // Until then `f` may be that of the genesis, and any number of listed servers may be retired.
@@ -136,25 +140,41 @@ impl FederationClient {
         };
         let mut awaited_indexes: BTreeSet<_> =
             self.list_server_indexes().filter(is_awaited).collect();
-        let (mut failed_indexes, mut current_indexes) = (BTreeSet::new(), Vec::new());
+        let mut failed_indexes = BTreeSet::new();
+        let mut current_indexes;
         let mut deadline: Option<Instant> = None;
         let mut has_weak_quorum = false;
-        while deadline.is_none() || !awaited_indexes.is_empty() {
+        let (mut is_over, mut claim_wait) = (false, pin!(self.wait_for_claims().fuse()));
+        loop {
             let is_optional = has_weak_quorum && !is_first_poll;
-            if is_optional && !awaited_indexes.contains(&preferred_index) {
-                break;
+            is_over |= deadline.is_some() && awaited_indexes.is_empty()
+                || is_optional && !awaited_indexes.contains(&preferred_index);
+            let (mut reply, had_replies) = (None, !replies.is_empty());
+            if !is_over {
+                reply = match deadline.into_iter().chain(max_deadline).min() {
+                    Some(deadline) => timeout_at(deadline, requests.next()).await.unwrap_or(None),
+                    None => requests.next().await,
+                };
+                is_over = reply.is_none();
             }
-            let reply = match deadline {
-                Some(deadline) => timeout_at(deadline, requests.next()).await.unwrap_or(None),
-                None => requests.next().await,
-            };
-            let Some((server_index, reply)) = reply else { break };
-            awaited_indexes.remove(&server_index);
-            match reply {
-                Ok(reply) => replies.push(reply),
-                Err(error) => {
-                    failed_indexes.insert(server_index);
-                    last_error = Some(error);
+            if is_over && !claim_wait.is_terminated() {
+                // The open requests download the chains.
+                let next_reply = pin!(requests.by_ref().chain(pending()).into_future());
+                if let Either::Left(((next_reply, _), _)) =
+                    select(next_reply, &mut claim_wait).await
+                {
+                    reply = next_reply;
+                }
+            }
+            let is_last_step = reply.is_none();
+            if let Some((server_index, reply)) = reply {
+                awaited_indexes.remove(&server_index);
+                match reply {
+                    Ok(reply) => replies.push(reply),
+                    Err(error) => {
+                        failed_indexes.insert(server_index);
+                        last_error = Some(error);
+                    }
                 }
             }
             // This server's epoch or chain can outdate the earlier replies.
@@ -172,6 +192,13 @@ impl FederationClient {
             has_weak_quorum = current_indexes.len() >= self.get_weak_quorum();
             if has_weak_quorum && !is_first_poll || awaited_indexes.is_subset(&silent_indexes) {
                 deadline = deadline.min(Some(Instant::now() + HEDGE_DELAY));
+            }
+            if is_last_step && had_replies && replies.is_empty() {
+                // The chain has outdated all replies, and its sender's has yet to follow.
+                (is_over, deadline) = (false, None);
+                claim_wait.set(self.wait_for_claims().fuse());
+            } else if is_last_step {
+                break;
             }
         }
         let missing_indexes = awaited_indexes.union(&failed_indexes);
@@ -208,13 +235,20 @@ impl FederationClient {
         let is_timeout =
             |error: &ClientError| matches!(error.get_cause(), Some(ErrorCause::Timeout));
         if self.servers.len() > 1 && reply.as_ref().is_err_and(|error| !is_timeout(error)) {
-            sleep(self.retry_config.retry_delay).await;
-            reply = self.fetch_checkpoint(index).await;
+            let deadline = Instant::now() + self.get_poll_timeout();
+            for failure_count in 1.. {
+                sleep(compute_backoff(self.retry_config.retry_delay, failure_count)).await;
+                reply = self.fetch_checkpoint(index).await;
+                let lacks_chain = reply.is_err() && self.list_open_claims().contains(&index);
+                if !lacks_chain || Instant::now() >= deadline {
+                    break;
+                }
+            }
         }
         (index, reply)
     }
 
-    fn get_poll_timeout(&self) -> Duration {
+    pub(crate) fn get_poll_timeout(&self) -> Duration {
         POLL_TIMEOUT.min(self.retry_config.submit_timeout / 3)
     }
 
@@ -269,9 +303,10 @@ impl FederationClient {
     /// configuration.
     pub(crate) async fn refresh_known_epoch(&self) {
         if self.servers.len() > 1 {
-            let (start_time, poll) = (Instant::now(), self.poll_checkpoints(RequiredReply::Valid));
+            let start_time = Instant::now();
+            let deadline = start_time + 2 * self.get_poll_timeout();
             // The caller's own requests report the servers' failures.
-            let _ = timeout(2 * self.get_poll_timeout(), poll).await;
+            let _ = self.poll_checkpoints(RequiredReply::Valid, Some(deadline)).await;
             self.record_poll_time(start_time);
         }
     }
@@ -300,10 +335,6 @@ impl FederationClient {
             return Err(ErrorCause::UnverifiedSigners);
         }
         check_epoch(checkpoint, known.commit_index.get_epoch())
-    }
-
-    fn lock_signer_claims(&self) -> MutexGuard<'_, SignerClaims> {
-        self.signer_claims.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn get_known_epoch(&self) -> Epoch {

@@ -216,6 +216,7 @@ impl ServerClient {
         let request = self.build_get(path).header(ACCEPT, BINARY_ENTRIES_MEDIA_TYPE);
         let (label, response) = self.send_request(request, wait).await?;
         let start_time = Instant::now();
+        let handle_chunk = |_: &[u8], length| handle_chunk(length);
         let bytes = read_body(response, MAX_PAGE_BYTES, self.reply_timeout, handle_chunk).await;
         let bytes = self.attribute_error(bytes)?;
         let page = borsh::from_slice(&bytes).map_err(ErrorCause::from_invalid_reply);
@@ -295,7 +296,7 @@ impl ServerClient {
         response: Response,
         max_bytes: usize,
     ) -> Result<Bytes, ClientError> {
-        self.attribute_error(read_body(response, max_bytes, self.reply_timeout, drop).await)
+        self.attribute_error(read_body(response, max_bytes, self.reply_timeout, |_, _| ()).await)
     }
 
     async fn fetch_event_status(

@@ -489,6 +489,7 @@ impl<'a> Submission<'a> {
         }
         let (weak_quorum, epoch) = (self.client.get_weak_quorum(), self.client.get_known_epoch());
         let scope = (epoch, self.client.get_configuration_number());
+        let outdated_indexes = self.client.list_outdated_servers();
         for index in indexes {
             let (progress, event) = (&mut self.progress[*index], &self.events[*index]);
             if progress.outcome.is_some() {
@@ -518,7 +519,8 @@ impl<'a> Submission<'a> {
                 && self.client.get_verifier().verify_event(event).is_err()
             {
                 progress.outcome = Some(SubmitOutcome::Refused(progress.last_refusal.clone()));
-            } else if refusal_count >= weak_quorum + progress.expiry_witnesses.len()
+            } else if progress.refusing_servers.difference(&outdated_indexes).count()
+                >= weak_quorum + progress.expiry_witnesses.len()
                 && code != ErrorCode::Expired
             {
                 progress.finish_without_receipt();

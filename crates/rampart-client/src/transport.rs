@@ -146,19 +146,21 @@ pub(crate) async fn check_response(response: Response) -> Result<(Label, Respons
     if status.is_success() || status == reqwest::StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS {
         return Ok((label, response));
     }
-    let error: ErrorReply =
-        parse_json(&read_body(response, MAX_SMALL_REPLY_BYTES, INACTIVITY_TIMEOUT, drop).await?)?;
+    let error: ErrorReply = parse_json(
+        &read_body(response, MAX_SMALL_REPLY_BYTES, INACTIVITY_TIMEOUT, |_, _| ()).await?,
+    )?;
     let reply = RefusedReply { http_status: status.as_u16(), label, error, retry_after };
     Err(ErrorCause::Refused(Box::new(reply)))
 }
 
 /// Reads a whole body of at most `max_bytes`. It times out after a silence of `reply_timeout`, or
-/// when it is that far behind the minimum rate. `handle_chunk` gets the length of each chunk.
+/// when it is that far behind the minimum rate. `handle_chunk` gets the body so far, and the length
+/// of its last chunk.
 pub(crate) async fn read_body(
     mut response: Response,
     max_bytes: usize,
     reply_timeout: Duration,
-    handle_chunk: impl Fn(usize),
+    mut handle_chunk: impl FnMut(&[u8], usize),
 ) -> Result<Bytes, ErrorCause> {
     let (mut body, start_time) = (BytesMut::new(), Instant::now());
     loop {
@@ -168,7 +170,7 @@ pub(crate) async fn read_body(
         if !timeout_at(due_time + reply_timeout, read).await.unwrap_or(Err(ErrorCause::Timeout))? {
             return Ok(body.freeze());
         }
-        handle_chunk(body.len() - previous_length);
+        handle_chunk(&body, body.len() - previous_length);
     }
 }
 

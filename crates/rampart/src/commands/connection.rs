@@ -1,13 +1,13 @@
 //! The options that select servers and the trusted genesis.
 
-use crate::cluster::read_federation;
+use super::verify::read_verifier;
 use anyhow::Result;
 use clap::Args;
 use rampart_client::{
     ClientError, ErrorCause, FederationClient, RetryConfig, ServerClient, TransportConfig,
     fetch_federation,
 };
-use rampart_types::{Federation, api::ReceiptVerifier};
+use rampart_types::api::ReceiptVerifier;
 use std::{
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -55,9 +55,12 @@ pub(super) struct ConnectionArguments {
     /// The genesis file that answers are verified against [default: the server's]
     #[arg(long = "genesis", value_name = "FILE")]
     genesis_path: Option<PathBuf>,
-    /// The content of `genesis_path`, which is read once because it may be a pipe.
+    /// A saved reply of GET /v1/configurations, whose retired keys are then refused; may be repeated for its pages
+    #[arg(long = "configurations", value_name = "FILE", requires = "genesis_path")]
+    chain_paths: Vec<PathBuf>,
+    /// The content of those files, which are read once because they may be pipes.
     #[arg(skip)]
-    trusted_federation: OnceLock<Arc<Federation>>,
+    trusted_verifier: OnceLock<Arc<ReceiptVerifier>>,
 }
 
 impl ConnectionArguments {
@@ -88,17 +91,17 @@ impl ConnectionArguments {
         servers: Vec<ServerClient>,
         retry_config: RetryConfig,
     ) -> Result<FederationClient> {
-        let federation = match (self.trusted_federation.get(), &self.genesis_path) {
-            (Some(federation), _) => federation.clone(),
+        let verifier = match (self.trusted_verifier.get(), &self.genesis_path) {
+            (Some(verifier), _) => verifier.clone(),
             (None, Some(path)) => {
-                let federation = Arc::new(read_federation(path)?);
-                self.trusted_federation.get_or_init(|| federation).clone()
+                let verifier = Arc::new(read_verifier(path, &self.chain_paths)?);
+                self.trusted_verifier.get_or_init(|| verifier).clone()
             }
             (None, None) => {
-                Arc::new(fetch_federation(&servers, retry_config.submit_timeout).await?)
+                let federation = fetch_federation(&servers, retry_config.submit_timeout).await?;
+                Arc::new(ReceiptVerifier::new(Arc::new(federation))?)
             }
         };
-        let verifier = Arc::new(ReceiptVerifier::new(federation)?);
         Ok(FederationClient::with_config(verifier, servers, retry_config)?)
     }
 }

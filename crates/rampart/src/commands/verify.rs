@@ -87,10 +87,7 @@ pub(super) fn verify_receipt_file(
     chain_paths: &[PathBuf],
     receipt_path: &Path,
 ) -> Result<VerifiedReceipt> {
-    let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
-    for path in chain_paths {
-        parse_saved_output(path, "chain of configurations", |text| extend_chain(&verifier, text))?;
-    }
+    let verifier = read_verifier(genesis_path, chain_paths)?;
     parse_saved_output(receipt_path, "receipt", |text| {
         let receipt = parse_receipt(text)?;
         let entry = verifier.verify_receipt_signatures(&receipt)?;
@@ -98,6 +95,18 @@ pub(super) fn verify_receipt_file(
         let is_superseded = verifier.get_chain().is_superseded(&receipt.certificate);
         anyhow::Ok(VerifiedReceipt { receipt, entry, body_status, is_superseded })
     })
+}
+
+/// Returns a verifier with the genesis file and the saved pages of the chain.
+pub(super) fn read_verifier(
+    genesis_path: &Path,
+    chain_paths: &[PathBuf],
+) -> Result<ReceiptVerifier> {
+    let verifier = ReceiptVerifier::new(Arc::new(read_federation(genesis_path)?))?;
+    for path in chain_paths {
+        parse_saved_output(path, "chain of configurations", |text| extend_chain(&verifier, text))?;
+    }
+    Ok(verifier)
 }
 
 pub(super) fn extend_chain(verifier: &ReceiptVerifier, text: &str) -> Result<()> {

@@ -9,5 +9,6 @@ mod log_server;
 #[allow(dead_code)]
 #[path = "../api_cluster/mock_server.rs"]
 mod mock_server;
+mod polls;
 mod reads;
 mod waits;

@@ -1,0 +1,101 @@
+// What a poll must learn before a receipt or an absence counts.
+
+import assert from "node:assert/strict";
+import type { RequestListener } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ElementScanner } from "../src/chain.js";
+import type { SignedEvent } from "../src/index.js";
+import { type Branch, connectClient, founders, serveBranch } from "./branch.js";
+import { sendJson } from "./mock-servers.js";
+import { TEST_OPTIONS } from "./support.js";
+
+const ALL_SIGNERS = [0, 1, 2];
+const outdated = founders.addPosts("outdated", 1);
+const outdatedEntry = outdated.entries[3]!;
+
+const addEmptyChanges = (branch: Branch, changeCount: number): Branch => (changeCount === 0 ? branch : addEmptyChanges(branch.activateChange([]), changeCount - 1));
+
+/** Returns a server whose chain arrives at one transition in `intervalMs`. Unless `isComplete`, it stops within the last one. */
+function serveSlowChain(branch: Branch, isComplete: boolean, intervalMs = 600): RequestListener {
+  const sendChain: (...values: Parameters<RequestListener>) => Promise<void> = async (request, response) => {
+    const configurations = branch.transitions.slice(Number(request.url!.split("=")[1]));
+    const parts = JSON.stringify({ ...branch.getChain(), configurations }).split(/(?<="change")/);
+    response.setHeader("Rampart-State", "current");
+    for (const part of parts.slice(0, -1)) if (!response.closed) await sleep(intervalMs, response.write(part));
+    if (isComplete) response.end(parts.at(-1));
+  };
+  return (request, response) => (request.url!.includes("configurations") ? void sendChain(request, response) : serveBranch(branch)(request, response));
+}
+
+test("the slow chain of one member outdates retired keys and a void epoch", TEST_OPTIONS, async (context) => {
+  for (const start of [founders, founders.startEpoch(1)]) {
+    const members = addEmptyChanges(start, 11).activateChange(ALL_SIGNERS).addPosts("new", 1);
+    const connect = () => connectClient(context, [serveBranch(outdated), serveBranch(outdated), serveSlowChain(members, true)]);
+    const [receipt, position, { outcome }] = await Promise.all([
+      (await connect()).fetchEvent(outdatedEntry.id).catch(() => undefined),
+      (await connect()).fetchPosition(),
+      (await connect()).submitEvent(outdatedEntry.event as SignedEvent, { timeoutMs: 6000 }),
+    ]);
+    assert.deepEqual([receipt, position, outcome], [undefined, members.entries.length, "unknown"]);
+  }
+});
+
+test("a poll repeats the refused request for the chain of one member", TEST_OPTIONS, async (context) => {
+  const members = founders.activateChange(ALL_SIGNERS).addPosts("new", 1);
+  let requestCount = 0;
+  const refuseTwice: RequestListener = (request, response) =>
+    request.url!.includes("configurations") && requestCount++ < 2 ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
+  const client = await connectClient(context, [serveBranch(outdated), refuseTwice]);
+  assert.equal(await client.fetchEvent(outdatedEntry.id).catch(() => undefined), undefined);
+});
+
+test("a polled epoch counts once the chain of any server verifies it", TEST_OPTIONS, async (context) => {
+  const common = founders.activateChange([0]);
+  const voided = common.addPosts("void", 1);
+  const client = await connectClient(context, [serveBranch(voided, 300), serveSlowChain(common.startEpoch(1).addPosts("new", 1), false)]);
+  // This timeout ends the wait for the poll before the member's request.
+  assert.equal((await client.submitEvent(voided.entries[4]!.event as SignedEvent, { timeoutMs: 4500 })).outcome, "unknown");
+});
+
+test("a false claim of later signers expires, and real changes do not prolong it", TEST_OPTIONS, async (context) => {
+  const branch = addEmptyChanges(founders, 20).addPosts("saved", 1);
+  const client = await connectClient(context, [serveBranch(branch), serveSlowChain(branch.activateChange([0]).addPosts("", 1), false, 2000)]);
+  // The liar's transitions take 40 s.
+  assert.ok(await Promise.race([client.fetchEvent(branch.entries.at(-1)!.id), sleep(30_000, undefined, { ref: false })]));
+});
+
+test("absences count only after a poll, and not from outdated servers", TEST_OPTIONS, async (context) => {
+  for (const [start, showsMembers] of [[founders.activateChange([4, 5, 6]), true], [founders.activateChange(ALL_SIGNERS), false], [founders.startEpoch(1), false]] as const) {
+    const members = start.addPosts("saved", 1);
+    const { id, event } = members.entries.at(-1)!;
+    const reportAbsence: RequestListener = (request, response) =>
+      request.url === "/v1/checkpoint" ? serveBranch(showsMembers ? members : founders)(request, response) : sendJson(response, 404, { code: "not_found" });
+    const account = { key: event.account, registration_day: 0, age: 0, unlock_days: { vote: 0, post: 0, moderation: 0 } };
+    const serveAccount: RequestListener = (request, response) => (request.url!.includes("accounts") ? sendJson(response, 200, { account }) : serveBranch(members, 200)(request, response));
+    const connect = () => connectClient(context, [reportAbsence, reportAbsence, serveAccount]);
+    assert.ok(await (await connect()).fetchEvent(id));
+    assert.deepEqual(await (await connect()).fetchAccount(event.account), account);
+  }
+});
+
+test("the elements of an arriving reply are found wherever its chunks end", () => {
+  const elements = [{ name: 'é\\"}]', list: [{}] }, { name: "\\" }];
+  const body = new TextEncoder().encode(JSON.stringify({ state: "[{", configurations: elements }));
+  for (let length = 0; length <= body.length; length++) {
+    const scanner = new ElementScanner();
+    const texts = [body.subarray(0, length), body].flatMap((prefix) => scanner.readElements(prefix));
+    assert.deepEqual(texts, elements.map((element) => JSON.stringify(element)));
+  }
+});
+
+test("one member outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {
+  const client = await connectClient(context, [serveBranch(outdated), serveSlowChain(founders.activateChange(ALL_SIGNERS).addPosts("new", 1), false)]);
+  const receipt = await client.fetchEvent(outdatedEntry.id);
+  assert.throws(() => assert.equal(receipt, undefined, "known issue client-73: a liar sends the same bytes"), /known issue client-73/);
+});
+
+test("a client refuses the receipt of retired keys without an informed server or a stored chain", TEST_OPTIONS, async (context) => {
+  const receipt = await (await connectClient(context, [serveBranch(outdated), serveBranch(outdated)])).fetchEvent(outdatedEntry.id);
+  assert.throws(() => assert.equal(receipt, undefined, "known issue journal-04: unchanged founders send the same bytes"), /known issue journal-04/);
+});
