@@ -64,6 +64,6 @@ export class SignerClaims {
   hasCredibleClaims(): boolean {
     for (const [url, digest] of this.claimedDigests) if (this.federation.hasCommittee(digest)) this.claimedDigests.delete(url);
     const claimCount = this.claimedDigests.size;
-    return claimCount > this.federation.maxFaultyCount || (claimCount >= Math.max(1, this.otherReplies.size) && ![...this.otherReplies.values()].includes(true));
+    return claimCount > this.federation.maxFaultyCount || (this.otherReplies.size > 0 && claimCount >= this.otherReplies.size && ![...this.otherReplies.values()].includes(true));
   }
 }

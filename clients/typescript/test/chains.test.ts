@@ -108,8 +108,9 @@ test("no receipt counts while the chain of the polled members has yet to arrive"
     assert.equal((await client.submitEvent(voided.entries[3]!.event as SignedEvent, { timeoutMs: listener === delayChain ? 10_000 : 4500 })).outcome, "unknown");
   };
   await Promise.all([refuseChain, delayChain].map(checkClient));
-  // One server's claim does not outweigh a `current` server.
-  assert.ok(await (await connectClient(context, [serveBranch(voided), refuseChain])).fetchEvent(voided.entries[3]!.id));
+  // One server's claim does not outweigh a `current` server, even if that is polled last.
+  const serveLateCheckpoint: RequestListener = (request, response) => serveBranch(voided, request.url === "/v1/checkpoint" ? 400 : 200)(request, response);
+  assert.ok(await (await connectClient(context, [serveLateCheckpoint, refuseChain])).fetchEvent(voided.entries[3]!.id));
 });
 
 test("a poll over a slow link downloads the chain from fewer than all servers", TEST_OPTIONS, async (context) => {

@@ -61,7 +61,7 @@ impl SignerClaims {
         self.remove_proven_claims(chain);
         let claim_count = self.claimed_digests.len();
         claim_count > chain.get_latest_configuration().get_committee().get_max_faulty()
-            || claim_count >= self.other_replies.len().max(1)
+            || (1..=claim_count).contains(&self.other_replies.len())
                 && !self.other_replies.values().any(|is_current| *is_current)
     }
 

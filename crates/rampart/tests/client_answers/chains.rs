@@ -181,7 +181,12 @@ async fn no_receipt_counts_while_the_chain_of_the_polled_members_has_yet_to_arri
     });
     let outdated = LogServer::start(&void, 0, Some(&void.get_last_event()));
     assert_not_saved(&void.connect(&[&outdated, &first, &second]), &void).await;
-    // One server's claim does not outweigh a `current` server.
+    // One server's claim does not outweigh a `current` server, even if that is polled last.
+    let outdated = LogServer::start_with(&void, |branch, request| {
+        let delay_ms = if request.contains("checkpoint") { 400 } else { 200 };
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        branch.build_reply(request, None)
+    });
     let id = void.get_last_event().get_id();
     assert!(void.connect(&[&outdated, &first]).fetch_event(&id).await.unwrap().is_some());
 }
