@@ -35,6 +35,9 @@ const MAX_DELAYED_INTERVAL: Duration = Duration::from_millis(200);
 /// The limit on a round that own waits lengthen while every quorum needs all voters. Much shorter rounds
 /// would take the CPU time of the events, and cause requests for batches that are only queued.
 const MAX_INTERVAL_WITHOUT_SPARE_VOTERS: Duration = Duration::from_millis(200);
+/// The pacing interval of [`Load::Backlogged`], in base intervals. A much longer round would get a
+/// batch that the following short ones pass before it has been sent.
+const BACKLOG_INTERVAL_FACTOR: u32 = 2;
 /// A round lasts at least this many times as long as the consensus thread waits for a core in it.
 const CPU_WAIT_FACTOR: u32 = 4;
 
@@ -65,9 +68,6 @@ pub struct Timing {
     longest_round_trip: Duration,
     /// The shortest pacing interval that the farthest peer can follow.
     distance_interval: Duration,
-    /// The interval of [`Load::Backlogged`]: twice that of the previous round. One round that is many
-    /// times longer than the next ones would get a batch that they pass before it has been sent.
-    backlog_interval: Duration,
     load: Load,
     /// When the idle interval last ended.
     activated_at: Timestamp,
@@ -87,7 +87,6 @@ impl Timing {
             has_spare_voters: true,
             longest_round_trip: Duration::ZERO,
             distance_interval: Duration::ZERO,
-            backlog_interval: config.round_interval,
             load: Load::Light,
             activated_at: now,
             was_idle: true,
@@ -118,8 +117,6 @@ impl Timing {
             self.round_duration =
                 self.round_duration.min((self.round_duration * 7 + elapsed) / 8).max(interval);
         }
-        self.backlog_interval =
-            (self.get_active_interval() * 2).min(self.config.max_round_interval);
         (self.round, self.round_advanced_at) = (quorum_round, now);
         true
     }
@@ -220,7 +217,9 @@ impl Timing {
     fn get_load_interval(&self) -> Duration {
         match self.load {
             Load::High => self.config.round_interval,
-            Load::Backlogged => self.backlog_interval.max(self.config.round_interval),
+            Load::Backlogged => (self.get_base_interval() * BACKLOG_INTERVAL_FACTOR)
+                .min(self.config.max_round_interval)
+                .max(self.config.round_interval),
             Load::Delayed => (self.config.light_round_interval.min(MAX_DELAYED_INTERVAL))
                 .max(self.config.round_interval),
             Load::Idle | Load::Light => {
@@ -374,18 +373,16 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_doubles_the_interval_in_each_round_up_to_the_maximum() {
-        let mut config = ConsensusConfig::for_committee(Committee::new(4).unwrap());
-        config.max_round_interval = Duration::from_millis(60);
-        let mut timing = Timing::new(config, Timestamp::ZERO);
-        assert_eq!(settle_interval_ms(&mut timing, 0), 5);
-        let intervals = [(); 5].map(|()| {
+    fn a_backlog_doubles_the_interval_up_to_the_maximum() {
+        let intervals = [8, 500].map(|max_interval_ms| {
+            let mut config = ConsensusConfig::for_committee(Committee::new(4).unwrap());
+            config.max_round_interval = Duration::from_millis(max_interval_ms);
+            let mut timing = Timing::new(config, Timestamp::ZERO);
+            assert_eq!(settle_interval_ms(&mut timing, 0), 5);
             timing.set_load(Load::Backlogged, timing.round_advanced_at);
-            let interval = timing.get_pacing_interval();
-            timing.observe_round(timing.round + 1, timing.round_advanced_at + interval);
-            interval.as_millis()
+            timing.get_pacing_interval().as_millis()
         });
-        assert_eq!(intervals, [10, 20, 40, 60, 60]);
+        assert_eq!(intervals, [8, 10]);
     }
 
     #[test]
