@@ -19,6 +19,9 @@ const REQUEST_BYTES: usize = 768;
 /// The twins of the largest size that a peer may also supply for each excluded author. An honest
 /// peer references every faulty author's version until it gets the proof, and only it may hold them.
 const TWINS_PER_EQUIVOCATOR: usize = 2;
+/// The limit on those further twins of all peers together. With each peer's own share, which no other
+/// can use up, the allowances total at most 1 GiB. The walks of V9 fetch what exceeds them.
+const MAX_SHARED_BYTES: usize = 384 << 20;
 /// The twins that a peer may supply outside a stall, in addition to one of every faulty author.
 const SPARE_TWIN_COUNT: usize = 16;
 
@@ -33,6 +36,8 @@ pub struct Allowances {
     charges: BTreeMap<Round, Vec<(ServerIndex, Usage)>>,
     usages: Vec<Usage>,
     max_usage: Usage,
+    /// The sum of the bytes by which `usages` exceed `max_usage`.
+    shared_bytes: usize,
     /// For each round, the authors that are not excluded and have a strong edge to one that is.
     referrers: BTreeMap<Round, ServerSet>,
 }
@@ -44,6 +49,7 @@ impl Allowances {
         Self {
             charges: BTreeMap::new(),
             referrers: BTreeMap::new(),
+            shared_bytes: 0,
             usages: vec![Usage::default(); committee.get_size()],
             max_usage: Usage {
                 twin_count: SPARE_TWIN_COUNT + max_faulty,
@@ -95,7 +101,13 @@ impl Allowances {
         let excluded = view.get_excluded();
         let equivocator_count = if excluded.contains(peer) { 0 } else { excluded.len() };
         let max_twin_bytes = compute_twin_bytes(view.get_parameters().gc_depth as usize);
-        self.max_usage.byte_count + equivocator_count * TWINS_PER_EQUIVOCATOR * max_twin_bytes
+        self.extend_share(equivocator_count * TWINS_PER_EQUIVOCATOR * max_twin_bytes)
+    }
+
+    /// Returns a peer's own share, plus `extra_bytes` while [`MAX_SHARED_BYTES`] has room.
+    fn extend_share(&self, extra_bytes: usize) -> usize {
+        self.max_usage.byte_count
+            + if self.shared_bytes < MAX_SHARED_BYTES { extra_bytes } else { 0 }
     }
 
     /// Returns those of `peers` that have a balance.
@@ -122,6 +134,8 @@ impl Allowances {
         let refunded = std::mem::replace(&mut self.charges, retained);
         for (supplier, charge) in refunded.into_values().flatten() {
             let usage = &mut self.usages[supplier.as_usize()];
+            let excess_bytes = usage.byte_count.saturating_sub(self.max_usage.byte_count);
+            self.shared_bytes -= excess_bytes.min(charge.byte_count);
             usage.twin_count -= charge.twin_count;
             usage.byte_count -= charge.byte_count;
         }
@@ -131,6 +145,8 @@ impl Allowances {
         let usage = &mut self.usages[supplier.as_usize()];
         usage.twin_count += charge.twin_count;
         usage.byte_count += charge.byte_count;
+        let excess_bytes = usage.byte_count.saturating_sub(self.max_usage.byte_count);
+        self.shared_bytes += excess_bytes.min(charge.byte_count);
         self.charges.entry(round).or_default().push((supplier, charge));
     }
 }
@@ -139,4 +155,33 @@ impl Allowances {
 fn compute_twin_bytes(group_count: usize) -> usize {
     let request_count = group_count.min(MAX_REQUESTED_GROUP_COUNT);
     TWIN_BYTES + group_count * GROUP_BYTES + request_count * REQUEST_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_peers_supply_at_most_1_gib_and_each_keeps_its_own_share() {
+        for committee in [158, 400, 1000].map(|size| Committee::new(size).unwrap()) {
+            let (mut allowances, byte_count) = (Allowances::new(committee), compute_twin_bytes(4));
+            let extra_bytes =
+                committee.get_max_faulty() * TWINS_PER_EQUIVOCATOR * compute_twin_bytes(100);
+            for peer in committee.iter().skip(1) {
+                while allowances.usages[peer.as_usize()].byte_count
+                    < allowances.extend_share(extra_bytes)
+                {
+                    allowances.add_charge(peer, Round(1), Usage { twin_count: 1, byte_count });
+                }
+            }
+            let supplied = Vec::from_iter(allowances.usages[1..].iter().map(|it| it.byte_count));
+            let total_bytes: usize = supplied.iter().sum();
+            assert!(total_bytes <= 1 << 30, "{total_bytes} B from {} peers", supplied.len());
+            assert!(supplied[0] > extra_bytes);
+            assert!(supplied.iter().all(|it| *it >= allowances.max_usage.byte_count));
+
+            allowances.prune_rounds(Round(1));
+            assert_eq!(allowances.shared_bytes, 0);
+        }
+    }
 }

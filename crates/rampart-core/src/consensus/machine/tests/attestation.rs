@@ -376,7 +376,7 @@ fn a_restart_does_not_renew_the_reserve_of_a_sponsor() {
     assert!((1..=27).contains(&refunded_count), "{refunded_count} further twins");
 }
 
-/// Certified twins can add twice what a server holds without them.
+/// Certified twins can add twice the allowances and the reserves of faulty sponsors.
 #[test]
 #[should_panic(expected = "known issue K15")]
 fn the_bounds_on_twins_fit_4_gib_at_400_servers() {
@@ -387,8 +387,9 @@ fn the_bounds_on_twins_fit_4_gib_at_400_servers() {
     let total_mib = (3 * (reserve_bytes + allowance_bytes)) >> 20;
     assert!(total_mib <= 5000, "regression of K15: {total_mib} MiB from faulty peers");
     // Liars can give each honest peer its own versions, which that peer then supplies or sponsors.
-    let (reserve_bytes, allowance_bytes) = (3 * reserve_bytes, 2992 << 20);
-    let total_mib = (3 * (reserve_bytes + allowance_bytes)) >> 20;
+    let (honest_reserve_bytes, allowance_bytes) = (2 * reserve_bytes, 1 << 30);
+    let total_mib = (honest_reserve_bytes + 3 * (reserve_bytes + allowance_bytes)) >> 20;
+    assert!(total_mib <= 8700, "regression of K15: {total_mib} MiB from all peers");
     assert!(total_mib <= 4096, "known issue K15: {total_mib} MiB from all peers");
 }
 
