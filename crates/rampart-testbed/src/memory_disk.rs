@@ -29,6 +29,7 @@ struct DiskState {
     read_count: u64,
     prefetch_count: u64,
     read_bytes: u64,
+    written_bytes: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
@@ -136,6 +137,11 @@ impl MemoryDisk {
     /// Returns the total length of all successful reads.
     pub fn get_read_bytes(&self) -> u64 {
         self.0.lock().read_bytes
+    }
+
+    /// Returns the total length of all writes.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
     }
 
     /// Limits the total length of all files. A write that exceeds it is partial and fails.
@@ -459,6 +465,7 @@ impl DiskFile for MemoryFile {
             .map_or(u64::MAX, |capacity| capacity.saturating_sub(state.get_used_bytes()));
         let max_length = self.get_length()?.saturating_add(free_bytes).saturating_sub(offset);
         let length = max_length.min(bytes.len() as u64) as usize;
+        state.written_bytes += length as u64;
         if length > 0 {
             self.inode.lock().write(offset as usize, &bytes[..length])?;
         }

@@ -623,10 +623,12 @@ impl Simulation {
         draw_exponential(&mut self.random, mean)
     }
 
-    /// Returns the sum of `sync_duration` over all fsyncs of the disk of `server`.
+    /// Returns the sum of `sync_duration` over all fsyncs of the disk of `server`, and of
+    /// `write_byte_duration` over its writes.
     fn compute_sync_time(&self, server: ServerIndex) -> Duration {
         let state = &self.servers[server.as_usize()];
         state.hardware.sync_duration * state.disk.get_sync_count() as u32
+            + state.hardware.write_byte_duration.mul_f64(state.disk.get_written_bytes() as f64)
     }
 
     fn schedule_operation(&mut self, server: ServerIndex, task: Task) {

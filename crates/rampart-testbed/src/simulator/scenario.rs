@@ -47,6 +47,8 @@ pub struct Hardware {
     pub mean_operation_duration: Duration,
     /// The time for which each fsync of a group commit or of the ledger blocks its thread in addition.
     pub sync_duration: Duration,
+    /// The same for each byte that they write.
+    pub write_byte_duration: Duration,
     /// The time that a verification job takes in addition, for each payload byte.
     pub verification_byte_duration: Duration,
     /// The multiple of the modelled CPU time that all other work takes.
@@ -195,6 +197,7 @@ impl Scenario {
             max_poll_delay: ROUND_INTERVAL / 10,
             mean_operation_duration: ROUND_INTERVAL / 50,
             sync_duration: Duration::ZERO,
+            write_byte_duration: Duration::ZERO,
             verification_byte_duration: Duration::ZERO,
             cpu_cost_factor: 0.0,
         };

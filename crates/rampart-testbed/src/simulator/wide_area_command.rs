@@ -274,6 +274,7 @@ impl WideAreaArguments {
                 max_poll_delay,
                 mean_operation_duration: max_poll_delay / 4,
                 sync_duration: Duration::ZERO,
+                write_byte_duration: Duration::ZERO,
                 verification_byte_duration: Duration::from_nanos(self.verification_byte_ns)
                     .mul_f64(cpu_cost_factor),
                 cpu_cost_factor,

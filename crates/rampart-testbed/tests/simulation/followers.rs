@@ -32,7 +32,7 @@ fn start_with_followers(scenario: Scenario, follower_count: u16) -> TestResult<S
 }
 
 /// Submits an event to `server`, and returns the time until that server serves it.
-fn measure_receipt(simulation: &mut Simulation, server: u16) -> TestResult<Duration> {
+pub fn measure_receipt(simulation: &mut Simulation, server: u16) -> TestResult<Duration> {
     let started_at = simulation.get_time();
     let id = submit_event(simulation, server)?;
     simulation.run_until("the origin serves the event", |it| {
@@ -207,6 +207,24 @@ fn events_commit_again_when_f_servers_stop_acknowledging_beside_followers() -> T
         simulation.converge()?;
     }
     Ok(())
+}
+
+/// The recalled servers stay short of CPU time, and every batch needs their acknowledgements.
+#[test]
+#[should_panic(expected = "known issue journal-22")]
+fn events_take_under_5_seconds_when_f_servers_stop_acknowledging_beside_f_followers() {
+    let measure_delay = |seed, follower_count| -> TestResult<Duration> {
+        let mut scenario = Scenario { seed, ..create_scenario(7) };
+        scenario.load.events_per_second = 100.0;
+        let mut simulation = start_with_followers(scenario, follower_count)?;
+        let rule = LinkRule::new(build_set(0..7), build_set(5..7), LinkEffect::Drop(1.0));
+        simulation.add_rule(rule.with_selector(|it| matches!(it, Message::Consensus(Batch(_)))));
+        measure_receipt(&mut simulation, 2)
+    };
+    let (limit, delay) = (Duration::from_secs(5), measure_delay(0, 0).unwrap());
+    assert!(delay < limit, "control: {delay:?}");
+    let delay = (0..3).map(|seed| measure_delay(seed, 2).unwrap()).max().unwrap();
+    assert_known_delay("journal-22", delay, limit, 14);
 }
 
 #[test]

@@ -94,6 +94,13 @@ impl PooledReport {
         }
     }
 
+    /// Asserts `seed_bounds` for each seed, and then a p99 under 5 s for each.
+    fn assert_known_seed_latency(&self, issue_id: &str, seed_bounds: RegressionBounds) {
+        let max_percent = seed_bounds.refused_percent as f64;
+        assert!(self.max_refused_percent <= max_percent, "regression of {issue_id}: {self:?}");
+        assert_known_delay(issue_id, self.max_p99, MAX_LATENCY, seed_bounds.p99_seconds);
+    }
+
     /// Asserts `bounds` for the pool and for seed 0, `seed_bounds` for each seed, and then a mean p99 under 5 s.
     fn assert_known_latency(
         &self,
@@ -342,4 +349,28 @@ fn at_most_6_percent_are_refused_with_the_resources_for_each_peer_of_1000_server
     let report = &*THOUSAND_SERVER_REPORT;
     assert!(report.refused_percent <= 17.0, "regression of K30: {report:?}");
     assert!(report.refused_percent <= 6.0, "known issue K30: {report:?}");
+}
+
+/// Two slow servers have a shortage from second 6 to 11, and `f` others crash at second 10.
+#[test]
+#[should_panic(expected = "known issue release-01")]
+fn commits_take_under_5_seconds_when_f_servers_crash_beside_new_followers() {
+    let arguments = "--rate 900 --warm-up-seconds 10 --seconds 6 --max-round-interval-ms 400 \
+        --slow-server-count 2 --slow-server-cpu-percent 3 --crashed-percent 33";
+    assert_latency(arguments, 20);
+    PooledReport::run_seeds(&format!("{arguments} --slow-server-shortage-start-seconds 6"))
+        .assert_known_seed_latency("release-01", RegressionBounds::new(14, 40));
+}
+
+/// Unlike in X7, the committee is large enough for version checks. The uplink is half of the scaled one.
+#[test]
+#[should_panic(expected = "known issue doc-12")]
+fn commits_take_under_5_seconds_when_each_server_gets_its_own_twins_beside_version_checks() {
+    assert_known_latency(
+        "doc-12",
+        "--servers 34 --uplink-mbit 0.7 --rate 5 --warm-up-seconds 6",
+        "--crashed-percent 33",
+        "--onset-round 30 --behaviour equivocate-per-server,wide-vertices",
+        RegressionBounds::new(25, 40),
+    );
 }

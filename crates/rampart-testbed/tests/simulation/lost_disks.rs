@@ -2,6 +2,8 @@
 
 use crate::support::*;
 use rampart_core::consensus::{Admission, RECOVERY_GRACE_PERIOD, ResumeCause};
+use rampart_core::protocol::ConsensusMessage::{Batch, CheckpointShare};
+use rampart_core::protocol::Message;
 use rampart_testbed::simulator::{CrashKind, LinkEffect, LinkRule, Simulation};
 use rampart_types::{ServerIndex, ServerSet};
 use std::time::Duration;
@@ -81,4 +83,45 @@ fn more_than_f_wiped_servers_stop_commits_with_a_cause_and_start_no_second_log()
         expect_stop(&mut simulation, lost)?;
     }
     Ok(())
+}
+
+/// Orders a batch that server 3 lacks and server 2 never supplies, without a certificate. Then
+/// wipes `holders` in turn, heals the other links, and returns whether its event is saved.
+fn is_saved_after_wipes(holders: ServerSet) -> TestResult<bool> {
+    let mut scenario = create_scenario(4);
+    scenario.load.events_per_second = 0.0;
+    let (mut simulation, servers) = (start_simulation(scenario)?, build_set(0..4));
+    let drop_data = |senders, recipients| {
+        let rule = LinkRule::new(senders, recipients, LinkEffect::Drop(1.0));
+        rule.with_selector(|it| matches!(it, Message::Consensus(Batch(_)) | Message::Ledger(_)))
+    };
+    let drop_shares = LinkRule::new(servers, servers, LinkEffect::Drop(1.0))
+        .with_selector(|it| matches!(it, Message::Consensus(CheckpointShare { .. })));
+    simulation.add_rule(drop_data(build_set([2]), servers));
+    let rules = [drop_data(servers, build_set([3])), drop_shares];
+    let mut rules = rules.map(|it| simulation.add_rule(it)).to_vec();
+    let id = submit_event(&mut simulation, 0)?;
+    run_rounds(&mut simulation, 10)?;
+    rules.push(simulation.add_rule(drop_data(servers, servers)));
+    for holder in holders.iter() {
+        simulation.wipe_disk(holder);
+        simulation.start_server(holder)?;
+        simulation.run_for(Duration::from_secs(15))?;
+    }
+    rules.into_iter().for_each(|it| simulation.remove_rule(it));
+    simulation.run_for(Duration::from_secs(15))?;
+    let is_saved = simulation.get_checker().find_position(&id).is_some();
+    let cause = &get_view(&simulation, 3).consensus.resume_cause;
+    assert!(is_saved || *cause == Some(ResumeCause::LostDisks(holders)), "the cause is {cause:?}");
+    Ok(is_saved)
+}
+
+#[test]
+#[should_panic(expected = "known issue doc-08")]
+fn commits_continue_after_all_honest_holders_of_an_ordered_batch_lose_their_disks() {
+    assert!(is_saved_after_wipes(build_set([0])).unwrap(), "control: commits have stopped");
+    assert!(
+        is_saved_after_wipes(build_set(0..2)).unwrap(),
+        "known issue doc-08: commits have stopped"
+    );
 }

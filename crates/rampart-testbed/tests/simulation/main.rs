@@ -32,6 +32,7 @@ mod round_intervals;
 mod round_trips;
 mod sealing;
 mod seeds;
+mod slow_disks;
 mod slow_uplinks;
 mod support;
 mod switches;

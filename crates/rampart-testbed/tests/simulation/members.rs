@@ -1,6 +1,7 @@
 //! Changes of members and keys under load and faults (M4 to M10).
 
 use crate::support::*;
+use rampart_core::consensus::Admission;
 use rampart_core::protocol::{CoinStep, ConsensusMessage, Envelope, LedgerMessage, Message};
 use rampart_storage::Disk;
 use rampart_testbed::byzantine::Behaviour;
@@ -421,5 +422,20 @@ fn an_invalid_signer_stays_known_under_its_next_index_after_a_switch() -> TestRe
     change_members(&mut simulation, build_set(1..8))?;
     wait_for_dag(&mut simulation, build_set([5]), 1)?;
     assert_eq!(get_signers(&simulation), build_set([0]));
+    Ok(())
+}
+
+#[test]
+fn the_first_event_of_a_new_member_takes_under_5_seconds_beside_f_liars() -> TestResult {
+    let mut scenario = create_member_scenario(7, 8);
+    let behaviours = vec![Behaviour::FalseRecovery, Behaviour::NoAcks];
+    scenario.liars = [5, 6].map(|it| (ServerIndex(it), behaviours.clone())).into();
+    let mut simulation = start_simulation(scenario)?;
+    simulation.change_members(build_set(0..8));
+    simulation.run_until("the new member admits events", |it| {
+        it.get_view(ServerIndex(7)).is_some_and(|it| it.consensus.admission == Admission::Open)
+    })?;
+    let latency = crate::followers::measure_receipt(&mut simulation, 7)?;
+    assert!(latency < Duration::from_secs(5), "{latency:?}");
     Ok(())
 }
