@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 const MAX_FETCH_COUNT: usize = 4;
 /// The encoded size of the cached stripes, besides the newest. Decoded, they take about three times that.
 const MAX_CACHED_BYTES: usize = 16 << 20;
+/// A stripe leaves the cache after one to two times this duration without a read.
+const IDLE_STRIPE_LIFETIME: Duration = Duration::from_secs(30);
 /// The least that a stripe is charged, also one that the peers have not supplied.
 const MIN_CHARGE_BYTES: usize = 4 << 10;
 /// After an idle time, the budget of this time may be spent at once.
@@ -31,6 +33,7 @@ type FetchResult = Option<Option<Arc<SealedStripe>>>;
 struct CachedStripe {
     stripe: Arc<SealedStripe>,
     received_at: Instant,
+    used_at: Instant,
     /// The log's body revision at the start of the fetch.
     body_revision: u64,
 }
@@ -96,9 +99,18 @@ impl OldStripes {
             byte_count -= evicted.stripe.bytes.len();
         }
         if let Some(Fetch { sender, body_revision, .. }) = state.fetches.remove(&position) {
-            let build_row = |stripe| CachedStripe { stripe, received_at: now, body_revision };
+            let build_row =
+                |stripe| CachedStripe { stripe, received_at: now, used_at: now, body_revision };
             state.cache.extend(stripe.clone().map(build_row));
             sender.send_replace(Some(stripe));
+        }
+    }
+
+    /// Runs until it is dropped. Without it, rare old reads would fill the cache over years.
+    pub async fn evict_idle_stripes(&self) {
+        loop {
+            tokio::time::sleep(IDLE_STRIPE_LIFETIME).await;
+            self.state.lock().cache.retain(|it| it.used_at.elapsed() < IDLE_STRIPE_LIFETIME);
         }
     }
 
@@ -114,7 +126,7 @@ impl OldStripes {
         match index.and_then(|index| state.cache.remove(index)).filter(|it| is_usable(it)) {
             Some(cached) => {
                 let stripe = cached.stripe.clone();
-                state.cache.push_back(cached);
+                state.cache.push_back(CachedStripe { used_at: Instant::now(), ..cached });
                 Some(watch::channel(Some(Some(stripe))).1)
             }
             None => state.fetches.get(&position).map(|it| it.sender.subscribe()),
@@ -233,6 +245,51 @@ impl ServerHandle {
 mod tests {
     use super::*;
     use futures::future::join_all;
+    use rampart_types::{
+        AccountKey, Day, Digest, Entry, EntryContent, Event, EventHeader, EventKind, Seal, Verdict,
+    };
+
+    /// Returns a stripe of the one entry at `position`.
+    fn build_stripe(position: Position) -> Arc<SealedStripe> {
+        let (account, kind) = (AccountKey([1; 32]), EventKind::Vote);
+        let header =
+            EventHeader { account, kind, expiry_position: position, nonce: Default::default() };
+        let event = Event::new(&Default::default(), &header, &[], |_| Default::default()).unwrap();
+        let content = EntryContent::Event { event, verdict: Verdict::Accepted };
+        let seal = Seal {
+            segment_index: 0,
+            first_position: position,
+            last_position: position,
+            generation: Position(0),
+            table_digest: Digest::default(),
+            manifest_digest: Digest::default(),
+        };
+        let entries = vec![Entry { position, day: Day(0), content }];
+        SealedStripe::build_with_root(seal, entries, Default::default(), true).0.into()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stripe_leaves_memory_within_a_minute_of_its_last_read() {
+        let stripes = OldStripes::new(1 << 20);
+        let read = async |position, stripe| {
+            let start_fetch = || stripes.complete_fetch(position, stripe);
+            let stripe = stripes.read_stripe((0, position), 0, |_| true, start_fetch).await;
+            Arc::downgrade(&stripe.expect("the stripe is cached or supplied"))
+        };
+        let check_cache = async {
+            let idle = read(Position(1), Some(build_stripe(Position(1)))).await;
+            let used = read(Position(2), Some(build_stripe(Position(2)))).await;
+            for _ in 0..3 {
+                tokio::time::sleep(Duration::from_secs(21)).await;
+                read(Position(2), None).await;
+            }
+            assert_eq!([idle.strong_count(), used.strong_count()], [0, 1]);
+        };
+        tokio::select! {
+            () = stripes.evict_idle_stripes() => unreachable!("it never returns"),
+            () = check_cache => {}
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_reader_waits_for_a_running_fetch_but_not_for_a_turn_beyond_the_timeout() {

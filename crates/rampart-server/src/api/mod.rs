@@ -144,6 +144,7 @@ pub async fn serve(
         member_monitor::monitor_members(&api.handle, &home).map(Ok),
         control::resubmit_pending_events(&api).map(Ok),
         sync::relay_submissions(&api).map(Ok),
+        api.handle.0.old_stripes.evict_idle_stripes().map(Ok),
         order_gate::confirm_log(&api.handle).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(

@@ -45,6 +45,22 @@ struct RecentLevel {
     nodes: VecDeque<Digest>,
 }
 
+impl RecentLevel {
+    /// Appends `nodes`, and keeps the last `kept_count`. The capacity never exceeds that count, because
+    /// a ring buffer makes all of its capacity resident in time.
+    fn append_nodes(&mut self, nodes: &[Digest], kept_count: usize) {
+        let length = self.nodes.len() + nodes.len();
+        let surplus = length.saturating_sub(kept_count);
+        let drained_count = surplus.min(self.nodes.len());
+        self.nodes.drain(..drained_count);
+        if length - surplus > self.nodes.capacity() {
+            self.nodes.reserve_exact((2 * length).min(kept_count) - self.nodes.len());
+        }
+        self.nodes.extend(&nodes[surplus - drained_count..]);
+        self.first_index += surplus as u64;
+    }
+}
+
 fn build_recent_levels(frontier: &MerkleFrontier) -> Vec<RecentLevel> {
     let size = frontier.get_size();
     let mut roots = frontier.get_subtree_roots().iter().rev().copied();
@@ -142,13 +158,9 @@ impl Tree {
         if usize::from(level) == levels.len() {
             levels.push(RecentLevel::default());
         }
-        let recent = &mut levels[usize::from(level)];
-        recent.nodes.extend(nodes);
         // The extra nodes are the left sibling and a partly expired parent.
         let kept_count = (self.recent_leaf_count >> level.min(MAX_HALVING_LEVEL)) + 3;
-        let surplus = recent.nodes.len().saturating_sub(kept_count);
-        recent.nodes.drain(..surplus);
-        recent.first_index += surplus as u64;
+        levels[usize::from(level)].append_nodes(nodes, kept_count);
     }
 
     pub fn get_recent_node(&self, level: u8, index: u64) -> Option<Digest> {
@@ -214,5 +226,28 @@ impl Tree {
         bytes.resize(node_count as usize * ROW_BYTES, 0);
         let decode_row = |(row, index)| strip_checksum(row, index)?.try_into().ok().map(Digest);
         Ok(bytes.chunks(ROW_BYTES).zip(index..).map(decode_row).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_level_keeps_its_last_nodes_without_spare_capacity() {
+        let create_node = |index: u64| Digest::compute_blake3(&index.to_le_bytes());
+        let (mut level, mut node_count) = (RecentLevel::default(), 0);
+        for length in [1, 30, 60, 9, 7, 0, 250, 100, 99] {
+            level.append_nodes(
+                &Vec::from_iter((node_count..node_count + length).map(create_node)),
+                100,
+            );
+            node_count += length;
+            assert_eq!(level.first_index, node_count.saturating_sub(100));
+            assert!(
+                level.nodes.iter().copied().eq((level.first_index..node_count).map(create_node))
+            );
+            assert!(level.nodes.capacity() <= 100, "the capacity is {}", level.nodes.capacity());
+        }
     }
 }

@@ -29,6 +29,20 @@ impl fmt::Debug for SealedStripe {
 }
 
 impl SealedStripe {
+    /// Returns the stripe and the root of `entries`, which the caller must compare with the sealed one.
+    pub fn build_with_root(
+        seal: Seal,
+        entries: Vec<Entry>,
+        bytes: Bytes,
+        is_canonical: bool,
+    ) -> (Self, Digest) {
+        let (mut frontier, leaves) =
+            (MerkleFrontier::default(), Entry::compute_leaf_hashes(&entries));
+        let mut levels = frontier.extend(&leaves);
+        levels.insert(0, leaves);
+        (Self { seal, entries, bytes, is_canonical, levels }, frontier.compute_root())
+    }
+
     pub fn get_positions(&self) -> RangeInclusive<Position> {
         self.entries[0].position..=self.entries[self.entries.len() - 1].position
     }
@@ -110,12 +124,8 @@ impl StripeDescriptor {
         let (bytes, first) = (Bytes::from(bytes), self.get_first_position());
         let entries = Entry::decode_all_with_stubs(&context.federation.id, first, bytes.clone());
         let entries = entries.ok().filter(|it| it.len() as u64 == self.entry_count)?;
-        let (mut frontier, leaves) =
-            (MerkleFrontier::default(), Entry::compute_leaf_hashes(&entries));
-        let mut levels = frontier.extend(&leaves);
-        levels.insert(0, leaves);
-        let stripe = SealedStripe { seal: self.seal, entries, bytes, is_canonical, levels };
-        (frontier.compute_root() == self.row.subtree_root).then_some(stripe)
+        let (stripe, root) = SealedStripe::build_with_root(self.seal, entries, bytes, is_canonical);
+        (root == self.row.subtree_root).then_some(stripe)
     }
 
     /// Like [`Self::decode_stripe`], and finds out whether `bytes` is the canonical form.
