@@ -12,5 +12,25 @@ One of four members pruned ten small segments on tmpfs. The versions alternated 
 | None, one run | 18 | 10 |
 | 500,000 empty shards and tables | 2,251, 2,273, 2,571 | 2.1, 2.2, 1.8 |
 
-A catalogue of names in the `Disk` would also remove the periodic measurement and the listings of snapshots. It was not built: several handles and `storage import` write to the directory.
 Between measurements, `used_bytes` lacks the growth of shards and snapshots.
+
+## The periodic measurement
+
+It still read the length of every file, and kept all names in memory: 2 s in every 30 s at 500,000 files.
+
+- **Fix:** all handles of a directory in one process share a catalog, with the names of the other files and the total size of the shards and tables. Creations, renames and removals update it.
+  A measurement reads only the other files' lengths. A scan follows after one measurement for each 256 shards and tables, so its mean cost is constant.
+- **Test:** `file_catalog::tests::measurements_follow_all_handles_and_scan_once_for_each_256_history_files` in `rampart-storage`.
+- **Cost:** the files of another process count late, by up to 33 minutes at 500,000 files. The free space of the file system is always current. That scan still delays one pruning step by its duration.
+- **Rejected:** a listing of names with cached lengths, which still grows with the files; and the catalog for other listings, where a missed file would be a wrong answer. The listings of snapshots at each seal still read all names.
+
+## Filtered streams
+
+Each searches each commit, which had not been measured. One server of the release build took 3,000 events in five commits a second, on a busy machine, one run of 8 s each.
+
+| Streams | Cores of the threads for streams and their reads | For one stream and commit |
+|---|---|---|
+| 500 with different accounts | 0.05 | 20 µs |
+| 500 with body prefixes that match nothing | 0.07 | 30 µs |
+
+A search reads only the commit's rows of a column, so it does not grow with the history. Nothing was changed. The peak load was not measured.

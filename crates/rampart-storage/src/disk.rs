@@ -39,6 +39,11 @@ pub trait Disk: Send + Sync {
         Ok(self.list_selected_files(is_selected)?.into_keys().collect())
     }
 
+    /// Returns the sizes of all files. Those that another process has changed can be outdated.
+    fn measure_files(&self) -> io::Result<FileSizes> {
+        self.list_files().map(FileSizes::from_listing)
+    }
+
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
 
@@ -64,6 +69,37 @@ pub trait Disk: Send + Sync {
 
     /// Blocks for `delay` before a failed read is repeated. A simulated disk returns at once.
     fn wait_before_retry(&self, _delay: Duration) {}
+}
+
+/// The result of [`Disk::measure_files`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileSizes {
+    /// The length of each file, except for complete shards and tables.
+    pub files: BTreeMap<String, u64>,
+    pub shard_bytes: u64,
+    pub table_bytes: u64,
+}
+
+impl FileSizes {
+    pub(crate) fn from_listing(files: BTreeMap<String, u64>) -> Self {
+        let mut sizes = Self::default();
+        files.iter().for_each(|(name, length)| sizes.add_file(name, *length));
+        sizes
+    }
+
+    pub(crate) fn add_file(&mut self, name: &str, length: u64) {
+        match is_history_file(name) {
+            true if name.starts_with("shard-") => self.shard_bytes += length,
+            true => self.table_bytes += length,
+            false => _ = self.files.insert(name.to_owned(), length),
+        }
+    }
+}
+
+/// Returns whether `name` is a complete shard or stripe table. Their number grows with the history,
+/// and they are only replaced as a whole.
+pub(crate) fn is_history_file(name: &str) -> bool {
+    (name.starts_with("shard-") || name.starts_with("table-")) && !name.ends_with(".tmp")
 }
 
 /// An open file. Writes and length changes are durable only after [`DiskFile::sync`].

@@ -1,10 +1,11 @@
 //! [`Disk`] on a directory of the operating system.
 
-use crate::direct_writer::DirectWriter;
 #[cfg(target_os = "linux")]
+use crate::direct_writer::DirectWriter;
 use crate::disk::NameFilter;
+use crate::file_catalog::{FileCatalog, read_file_length};
 use crate::{
-    Disk, DiskFile,
+    Disk, DiskFile, FileSizes,
     atomic_file::{create_directory, create_no_follow_options},
 };
 use rustix::io::Errno;
@@ -36,6 +37,7 @@ const DATA_ERRORS: &[Errno] = &[
 pub struct FileDisk {
     directory: OpenFile,
     is_writable: bool,
+    catalog: Arc<FileCatalog>,
 }
 
 impl Drop for FileDisk {
@@ -51,7 +53,7 @@ impl FileDisk {
         create_directory(path, 0o777).map_err(add_context("create", path))?;
         let directory = OpenFile::open_read_only(path)?;
         match directory.file.try_lock() {
-            Ok(()) => Ok(Self { directory, is_writable: true }),
+            Ok(()) => Self::new(directory, true),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("data directory {} is locked by another process", path.display()),
@@ -62,12 +64,22 @@ impl FileDisk {
 
     /// Opens an existing directory without locking it. Every modification fails.
     pub fn open_read_only(path: &Path) -> io::Result<Self> {
-        Ok(Self { directory: OpenFile::open_read_only(path)?, is_writable: false })
+        Self::new(OpenFile::open_read_only(path)?, false)
     }
 
     /// Opens an existing directory for a writer whose files the holder of the lock ignores.
     pub fn open_unlocked(path: &Path) -> io::Result<Self> {
-        Ok(Self { directory: OpenFile::open_read_only(path)?, is_writable: true })
+        Self::new(OpenFile::open_read_only(path)?, true)
+    }
+
+    fn new(directory: OpenFile, is_writable: bool) -> io::Result<Self> {
+        let catalog =
+            FileCatalog::acquire(&directory.file).map_err(add_context("open", &directory.path))?;
+        Ok(Self { directory, is_writable, catalog })
+    }
+
+    fn track_change<T>(&self, names: &[&str], change: impl FnOnce() -> T) -> T {
+        self.catalog.track_change(&self.directory.path, names, change)
     }
 
     fn open_existing_file(&self, name: &str, is_written: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -96,18 +108,20 @@ impl Disk for FileDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(OpenFile::create(&self.get_writable_path(name)?)?))
+        let path = self.get_writable_path(name)?;
+        Ok(Arc::new(self.track_change(&[name], || OpenFile::create(&path))?))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        let old_path = self.get_writable_path(old_name)?;
-        fs::rename(&old_path, self.get_writable_path(new_name)?)
+        let (old_path, new_path) =
+            (self.get_writable_path(old_name)?, self.get_writable_path(new_name)?);
+        self.track_change(&[old_name, new_name], || fs::rename(&old_path, new_path))
             .map_err(add_context("rename", &old_path))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.get_writable_path(name)?;
-        fs::remove_file(&path).map_err(add_context("remove", &path))
+        self.track_change(&[name], || fs::remove_file(&path)).map_err(add_context("remove", &path))
     }
 
     fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
@@ -129,6 +143,11 @@ impl Disk for FileDisk {
         names.sort_unstable();
         names.dedup();
         Ok(names)
+    }
+
+    fn measure_files(&self) -> io::Result<FileSizes> {
+        let path = &self.directory.path;
+        self.catalog.measure_files(path).map_err(add_context("list", path))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -182,17 +201,8 @@ fn read_directory(path: &Path, is_selected: NameFilter) -> io::Result<Vec<(Strin
 fn list_regular_files(path: &Path, is_selected: NameFilter) -> io::Result<BTreeMap<String, u64>> {
     let mut files = BTreeMap::new();
     // All names are read before any length, so a segment that has a successor has its final length.
-    for (name, kind) in read_directory(path, is_selected)? {
-        match fs::metadata(path.join(&name)) {
-            Ok(metadata) if metadata.is_file() => {
-                files.insert(name, metadata.len());
-            }
-            // The target of a link is not the server's concern.
-            Err(_) if kind.is_symlink() => {}
-            // A running server can remove a file while an audit lists the directory.
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
+    for (name, _) in read_directory(path, is_selected)? {
+        files.extend(read_file_length(&path.join(&name))?.map(|length| (name, length)));
     }
     Ok(files)
 }

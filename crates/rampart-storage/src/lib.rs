@@ -14,6 +14,7 @@ mod direct_writer;
 mod directory_store;
 mod disk;
 mod error;
+mod file_catalog;
 mod file_disk;
 mod index;
 mod last_page;
@@ -33,7 +34,7 @@ pub use accounts::*;
 pub use config::StorageConfig;
 pub use data_directory::*;
 pub use directory_store::{DirectoryStore, remove_temporary_objects};
-pub use disk::{Disk, DiskFile, NameFilter};
+pub use disk::{Disk, DiskFile, FileSizes, NameFilter};
 pub use file_disk::FileDisk;
 pub use live_directory::read_live_directory;
 pub use log::{

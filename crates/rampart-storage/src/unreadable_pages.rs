@@ -127,6 +127,10 @@ impl Disk for ZeroFillDisk {
         self.disk.list_names(is_selected)
     }
 
+    fn measure_files(&self) -> io::Result<crate::FileSizes> {
+        self.disk.measure_files()
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.disk.sync_directory()
     }

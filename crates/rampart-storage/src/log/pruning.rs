@@ -2,6 +2,7 @@
 
 use super::Log;
 use super::base::BASE_FILE_NAME;
+use crate::FileSizes;
 use crate::checksum::write_sealed_file;
 use crate::error::LogResult;
 use crate::segment::{measure_segment_files, parse_segment_file_name};
@@ -11,8 +12,11 @@ use std::{collections::BTreeMap, io};
 
 impl Log {
     pub(super) fn measure_disk(&self) -> io::Result<DiskUsage> {
-        let (mut usage, mut segments) = (DiskUsage::default(), BTreeMap::new());
-        for (name, length) in self.disk.list_files()? {
+        let FileSizes { files, shard_bytes, table_bytes } = self.disk.measure_files()?;
+        let used_bytes = shard_bytes + table_bytes;
+        let mut usage = DiskUsage { used_bytes, shard_bytes, ..DiskUsage::default() };
+        let mut segments = BTreeMap::new();
+        for (name, length) in files {
             usage.used_bytes += length;
             if let Some(first_position) = parse_segment_file_name(&name) {
                 *segments.entry(first_position).or_default() += length;

@@ -16,7 +16,7 @@ const RETAINED_WINDOW_COUNT: u64 = 2;
 /// The free space that only the logs and rewrites may use: this much, or a sixteenth of a smaller file system.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 const TOTAL_BYTES_PER_RESERVE_BYTE: u64 = 16;
-/// A measurement lists all files, so the pause after it is at least this multiple of its duration.
+/// A measurement reads the lengths of all segments, so the pause after it is at least this multiple of its duration.
 /// The steps in between only add the new segments to it.
 const MEASUREMENT_PAUSE_FACTOR: u32 = 20;
 const MAX_MEASUREMENT_PAUSE: Duration = Duration::from_secs(30);
