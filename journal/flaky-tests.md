@@ -73,3 +73,6 @@ stopped thread for a moment. It passed 550 runs of 100 pauses each without the s
 
 Two short timeouts never failed a test: a refused request body is discarded for 250 ms, and a connection beyond the
 limit is answered for 1 s.
+
+`a_minority_of_expired_events_causes_no_copies` and its twin failed in 21 of 48 runs, with eight at once on two cores. The second server's mock read the byte count under the
+mutex that the slow link holds during each chunk, so it could starve until the uploads had ended. With a separate lock for the count, 24 of 24 passed.

@@ -390,19 +390,32 @@ fn submit_sends_a_large_signed_event_to_a_responsive_server_first() {
     assert!(requests.recv().unwrap().starts_with("GET /v1/checkpoint"));
 }
 
+#[derive(Default)]
+pub struct SlowLink {
+    /// Held during the transfer of each chunk. A busy link can starve any other holder.
+    transfer_lock: Mutex<()>,
+    byte_count: Mutex<usize>,
+}
+
+impl SlowLink {
+    pub fn get_byte_count(&self) -> usize {
+        *self.byte_count.lock().unwrap()
+    }
+}
+
 /// Starts a proxy to `url`. All proxies with one `link` share `bytes_per_second`, and count their
 /// bytes in it.
-pub fn start_slow_proxy(url: &str, link: &Arc<Mutex<usize>>, bytes_per_second: u32) -> String {
+pub fn start_slow_proxy(url: &str, link: &Arc<SlowLink>, bytes_per_second: u32) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let (address, link) = (url.trim_start_matches("http://").to_owned(), link.clone());
     let copy_bytes = move |mut source: TcpStream, mut target: TcpStream| {
         let mut buffer = [0; 8192];
         while let Ok(length @ 1..) = source.read(&mut buffer) {
-            let mut byte_count = link.lock().unwrap();
+            let transfer_guard = link.transfer_lock.lock().unwrap();
             thread::sleep(Duration::from_secs(length as u64) / bytes_per_second);
-            *byte_count += length;
-            drop(byte_count);
+            *link.byte_count.lock().unwrap() += length;
+            drop(transfer_guard);
             if target.write_all(&buffer[..length]).is_err() {
                 break;
             }
@@ -435,7 +448,7 @@ async fn feed_downloads_a_backlog_from_one_of_several_honest_servers() {
     while feed.get_next_position() <= Position(10_001) {
         timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap();
     }
-    let copy_count = *link.lock().unwrap() as f64 / (10_000 * events[0].as_bytes().len()) as f64;
+    let copy_count = link.get_byte_count() as f64 / (10_000 * events[0].as_bytes().len()) as f64;
     assert!(copy_count < 2.5, "downloaded {copy_count} copies of each event");
 }
 
@@ -451,7 +464,7 @@ async fn feed_stops_hedging_on_a_link_that_all_servers_share() {
     while feed.get_next_position() <= Position(200) {
         timeout(TIMEOUT, feed.read_entries()).await.unwrap().unwrap();
     }
-    let copy_count = *link.lock().unwrap() as f64 / (200 * events[0].as_bytes().len()) as f64;
+    let copy_count = link.get_byte_count() as f64 / (200 * events[0].as_bytes().len()) as f64;
     assert!(copy_count < 1.5, "downloaded {copy_count} copies of each event");
 }
 

@@ -8,7 +8,7 @@ use crate::mock_server::{build_reply, relay_request, start_mock_server, start_st
 use crate::{TIMEOUT, TestCluster};
 use rampart_client::{EntryQuery, ErrorCause, SubmitOutcome};
 use rampart_types::{Event, Position, api::MAX_BULK_EVENT_COUNT};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, mpsc};
 use std::{io::Write, net::TcpListener, thread, time::Duration};
 use tokio::time::timeout;
 
@@ -119,11 +119,11 @@ async fn assert_second_witness_needs_no_upload(expired_count: u64) {
     for index in [0, 1] {
         cluster.wait_for_position(index, Position(1201)).await;
     }
-    let (link, (sender, requests)) = (Arc::new(Mutex::new(0)), mpsc::channel());
+    let (link, (sender, requests)) = (Arc::default(), mpsc::channel());
     let first_url = start_slow_proxy(&cluster.get_url(0), &link, 50_000);
     let (url, counter) = (cluster.get_url(1), Arc::clone(&link));
     let second_url = start_mock_server(move |request| {
-        sender.send((request.to_owned(), *counter.lock().unwrap())).ok()?;
+        sender.send((request.to_owned(), counter.get_byte_count())).ok()?;
         relay_request(&url, request)
     });
     let client = connect_without_timeouts(&cluster, &[first_url, second_url], Duration::MAX);

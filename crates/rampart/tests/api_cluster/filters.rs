@@ -293,7 +293,7 @@ async fn a_filtered_read_on_a_slow_link_downloads_each_body_about_once() {
     let filter = EntryFilter { kind: Some(EntryKind::Post), ..EntryFilter::default() };
     let query = EntryQuery { filter, ..EntryQuery::default() };
     let matches = cluster.connect_federation(&urls).fetch_entries(&query).await.unwrap();
-    let byte_count = *link.lock().unwrap();
+    let byte_count = link.get_byte_count();
     assert!(matches.entries.len() == 100 && byte_count < 350_000, "downloaded {byte_count} bytes");
 }
 
