@@ -223,6 +223,25 @@ fn a_quorum_waits_for_an_absent_member_with_the_body_which_then_follows_its_seal
 }
 
 #[test]
+fn a_member_that_skips_the_seal_by_a_snapshot_replaces_its_shard_with_the_omitted_body() {
+    for sealed_count in [8, 40] {
+        let (mut federation, entry) = commit_body();
+        federation.commit_votes(1, 30);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.erase_body(0..4, &entry);
+        (0..3).for_each(|server| federation.network.restart(server));
+        federation.commit_votes(3, 100);
+        federation.network.run_for(Duration::from_secs(1));
+        federation.network.stop(3);
+        federation.seal_segments(sealed_count);
+        federation.network.start(3);
+        federation.wait_for_joiner();
+        assert!(federation.get_log(3).get_first_position() > entry.position);
+        federation.wait_for_shards(3);
+    }
+}
+
+#[test]
 fn one_member_with_the_body_keeps_it_in_all_shards() {
     let (mut federation, entry) = commit_body();
     federation.erase_body(1..4, &entry);

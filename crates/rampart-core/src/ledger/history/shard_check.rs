@@ -3,7 +3,7 @@
 use super::shard_reports::has_only_upgraded_members;
 use crate::Context;
 use crate::ledger::StoreError;
-use crate::ledger::sealing::{Goal, HistoryStores};
+use crate::ledger::sealing::{Goal, HistoryStores, MAX_UNSEALED_COUNT};
 use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
 use std::{collections::BTreeSet, io};
 
@@ -93,10 +93,32 @@ pub(super) fn check_shard(
     })
 }
 
+/// Returns whether the shard of `seal` may have been stored before that seal, which a snapshot at
+/// `installed_size` has then skipped. Its table may differ in any stripe (E6), and nothing has compared it.
+/// Of the first generations, that concerns only the last [`MAX_UNSEALED_COUNT`] that this member stored.
+fn may_precede_seal(
+    stores: &HistoryStores,
+    seal: &Seal,
+    installed_size: Position,
+) -> io::Result<bool> {
+    if seal.last_position > installed_size {
+        return Ok(false);
+    }
+    let find_next = |it: &Seal| stores.log.find_seal(it.last_position + 1);
+    let later = std::iter::successors(Some(*seal), find_next).nth(MAX_UNSEALED_COUNT as usize);
+    match later.filter(|it| it.last_position <= installed_size && seal.generation == Position(0)) {
+        Some(later) => {
+            Ok(stores.shards.read_indexes(later.segment_index, later.generation)?.is_none())
+        }
+        None => Ok(true),
+    }
+}
+
 /// Checks the next sealed segments from `position` on. The result is empty while a table is awaited.
+/// `installed_size` is 0 unless the shards are being restored.
 pub(super) fn check_next_shards(
     (context, stores): (&Context, &HistoryStores),
-    mut position: Position,
+    (mut position, installed_size): (Position, Position),
     target: &ShardTarget,
 ) -> io::Result<Vec<(Seal, Option<ShardDefect>)>> {
     let (reads_all, mut results) = (target.holding_record.is_some(), Vec::new());
@@ -112,7 +134,11 @@ pub(super) fn check_next_shards(
         {
             break;
         }
-        results.push((seal, check_shard(stores, &seal, target, reads_all)?));
+        let mut defect = check_shard(stores, &seal, target, reads_all)?;
+        if defect.is_none() && !reads_all && may_precede_seal(stores, &seal, installed_size)? {
+            defect = check_shard(stores, &seal, target, true)?;
+        }
+        results.push((seal, defect));
         position = seal.last_position + 1;
     }
     Ok(results)

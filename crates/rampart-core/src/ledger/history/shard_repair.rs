@@ -81,6 +81,8 @@ pub(super) struct ShardRepair {
     lost_positions: BTreeSet<Position>,
     /// Set from a loss of shards until a pass has found or rebuilt all that the members can decode.
     is_restoring: bool,
+    /// The position after which the log started when the restoration did, or at a later installation.
+    installed_size: Position,
     /// Whether the pass is next. It alternates with the rebuilds, so that neither waits for the other to end.
     is_check_due: bool,
     /// The segment whose rebuild waits for its table, and the end of that wait.
@@ -113,6 +115,7 @@ impl ShardRepair {
             defects: Default::default(),
             lost_positions: BTreeSet::new(),
             is_restoring: false,
+            installed_size: Position(0),
             is_check_due: false,
             awaited_table: None,
             round_pause_timeout_count: 1,
@@ -177,6 +180,11 @@ impl ShardRepair {
         self.is_restoring = is_member
             && (log.get_missing_table_size() > Position(0)
                 || (self.is_restoring && is_unrestored()));
+        self.installed_size = match (self.is_restoring, self.installed_size) {
+            (false, _) => Position(0),
+            (true, Position(0)) => log.get_first_position() - 1,
+            (true, size) => size.max(log.get_missing_table_size()),
+        };
     }
 
     /// Returns the number of sealed segments whose shards the pass has yet to check.
@@ -401,8 +409,9 @@ impl ShardRepair {
             return false;
         }
         self.is_check_due = false;
+        let positions = (position, self.installed_size);
         self.start_step(scope, move |stores, _, target| {
-            check_next_shards(stores, position, target).map(Outcome::Checked)
+            check_next_shards(stores, positions, target).map(Outcome::Checked)
         });
         true
     }

@@ -17,8 +17,8 @@ pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
 pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
-pub(super) use worker::Goal;
 pub use worker::KEPT_SNAPSHOT_COUNT;
+pub(super) use worker::{Goal, MAX_UNSEALED_COUNT};
 
 use super::snapshot::{BaseError, LogBase, Snapshot, SnapshotManifest, SnapshotStore};
 use super::{DiskUsage, SealedStripe, StoreError};

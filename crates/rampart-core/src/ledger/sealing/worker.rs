@@ -18,7 +18,7 @@ use std::{io, sync::Arc};
 /// The number of sealed segments whose snapshots are kept, so that a download can outlast a seal.
 pub const KEPT_SNAPSHOT_COUNT: u64 = 16;
 /// The limit on encoded segments that are not sealed. It bounds the snapshots while sealing stalls.
-const MAX_UNSEALED_COUNT: u64 = 16;
+pub(in crate::ledger) const MAX_UNSEALED_COUNT: u64 = 16;
 /// The entry bytes that one step reads.
 pub(super) const MAX_STEP_BYTES: usize = 4 << 20;
 
