@@ -6,6 +6,7 @@ use crate::{ServerHandle, read_clock};
 use rampart_core::Timestamp;
 use rampart_core::consensus::Admission;
 use rampart_core::ledger::control::{ControlState, RecordSubmitter};
+use rampart_core::ledger::sealing::VersionProposer;
 use rampart_core::link::TokenBucket;
 use rampart_types::api::{ErrorCode, Label, ServerState};
 use rampart_types::crypto::{ServerSigner, verify_events};
@@ -75,6 +76,8 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
         2 * handle.get_config().get_freshness_bound(),
         handle.get_federation().get_parameters().replay_window,
     );
+    let mut proposer = (handle.get_config().build_vote_policy().version_percent > 0)
+        .then(|| VersionProposer::new(handle.get_config().get_freshness_bound()));
     loop {
         tokio::time::sleep(RECORD_POLL_INTERVAL).await;
         // No DAG takes them any more, so their clients must turn to a member (M9).
@@ -88,8 +91,12 @@ pub(super) async fn submit_own_records(api: &Arc<Api>) {
         let Some((state, signer)) = handle.get_control_state().zip(handle.get_signer()) else {
             continue;
         };
+        let proposal = proposer.as_mut().zip(handle.get_member_id()).and_then(|(proposer, id)| {
+            let sealing = &handle.get_ledger_status().sealing;
+            proposer.find_missing_record((&state, sealing), &id, read_clock())
+        });
         let records = submitter.select_due_records(
-            list_missing_records(handle, &state),
+            list_missing_records(handle, &state).into_iter().chain(proposal),
             label.committed_position,
             read_clock(),
         );

@@ -3,6 +3,7 @@
 use crate::control::sign_record;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
+use rampart_core::ledger::sealing::VersionProposer;
 use rampart_core::protocol::LedgerMessage;
 use rampart_storage::Disk;
 use rampart_storage::checksum::{read_file, write_file};
@@ -67,6 +68,7 @@ impl TestFederation {
         for server in 0..4 {
             let error = self.network.get_process(server).status.sealing.error.clone().unwrap();
             assert!(error.contains(reason) && error.contains("--protocol-version 9"), "{error}");
+            assert!(self.network.get_process(server).status.sealing.awaits_omission);
         }
     }
 
@@ -168,6 +170,60 @@ fn version_8_seals_no_omitted_body_and_each_step_in_the_status_ends_the_wait() {
         federation.commit_seal_records(3);
         assert!(federation.get_sealed_count() > 0);
         assert_eq!(federation.network.get_process(0).status.sealing.error, None);
+    }
+}
+
+#[test]
+fn one_member_proposes_version_9_once_if_all_have_announced_it() {
+    let (mut federation, entry) = commit_body_in_version(8);
+    let members = federation.federation.configuration.members.clone();
+    let mut proposers = [0; 4].map(|_| VersionProposer::new(Duration::from_secs(5)));
+    let mut list_proposers = |federation: &mut TestFederation, seconds| {
+        federation.commit_seal_records(seconds);
+        let has_record = |server: &usize| {
+            let (process, now) = (federation.network.get_process(*server), federation.network.now);
+            let view = (process.control_state.as_deref().unwrap(), &process.status.sealing);
+            proposers[*server].find_missing_record(view, &members[*server].id, now).is_some()
+        };
+        Vec::from_iter((0..4).filter(has_record))
+    };
+    let announce_version = |federation: &mut TestFederation, highest_version| {
+        let announcement =
+            Announcement { member_id: members[3].id, address: None, highest_version };
+        federation.commit(&[sign_record(federation, 3, &Record::Announce(announcement))]);
+    };
+    let propose_action = |federation: &mut TestFederation, server, action| {
+        federation.commit(&[sign_record(federation, server, &Record::Propose(vec![action]))]);
+    };
+    federation.erase_body(0..4, &entry);
+    assert_eq!(list_proposers(&mut federation, 1), [0; 0], "no seal waits");
+    announce_version(&mut federation, 8);
+    federation.commit_votes(3, 100);
+    assert_eq!(list_proposers(&mut federation, 5), [0; 0]);
+    announce_version(&mut federation, 9);
+    assert_eq!(list_proposers(&mut federation, 1), [0]);
+    assert_eq!(list_proposers(&mut federation, 5), [0, 1, 2]);
+    propose_action(&mut federation, 0, Action::SetProtocolVersion(9));
+    assert_eq!(list_proposers(&mut federation, 20), [0; 0]);
+    // Member 0 withdraws it, and member 1 has another open proposal.
+    (0..2)
+        .for_each(|server| propose_action(&mut federation, server, Action::SetProtocolVersion(10)));
+    list_proposers(&mut federation, 1);
+    assert_eq!(list_proposers(&mut federation, 20), [2, 3]);
+}
+
+#[test]
+fn no_member_awaits_version_9_while_a_correct_one_has_the_body() {
+    let (mut federation, entry) = commit_body_in_version(8);
+    federation.erase_body(1..3, &entry);
+    supply_body(&mut federation, &entry, 0..0);
+    federation.network.stop(0);
+    federation.commit_votes(3, 100);
+    // Server 3 sends stubs, and server 0 is absent for less than the minute that an omission needs.
+    for _ in 0..50 {
+        federation.network.run_for(Duration::from_secs(1));
+        let sealing = &federation.network.get_process(1).status.sealing;
+        assert!(sealing.error.is_some() && !sealing.awaits_omission);
     }
 }
 

@@ -313,8 +313,8 @@ async fn an_approved_order_withholds_a_body_from_clients_and_mirrors_until_it_is
     assert_eq!(cluster.list_erasures(0)["approved_orders"], json!([]));
 }
 
-/// Erases a body on all servers, and returns its position once sealing waits for it.
-async fn stall_sealing(cluster: &TestCluster) -> Position {
+/// Erases a body on all servers, and fills its segment. Returns its position.
+async fn erase_unsealed_body(cluster: &TestCluster) -> Position {
     let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
     for server in 0..4 {
         cluster.wait_for_position(server, entry.position).await;
@@ -323,11 +323,6 @@ async fn stall_sealing(cluster: &TestCluster) -> Position {
             .expect_success();
     }
     cluster.save_events(&cluster.sign_votes(0..200)).await;
-    wait_until("sealing waits for the body", || {
-        let status = cluster.get_json(0, "/v1/status").body.to_string();
-        status.contains("sealing_delayed") && status.contains("--protocol-version 9")
-    });
-    assert_eq!(cluster.get_json(0, "/v1/status").body["history"]["sealed_segment_count"], 0);
     entry.position
 }
 
@@ -340,17 +335,31 @@ async fn verify_order(cluster: &TestCluster, position: Position) {
 
 #[tokio::test]
 async fn an_order_lets_sealing_continue_after_all_servers_have_erased_a_body() {
-    let cluster = start_cluster(1, 1500);
-    let position = stall_sealing(&cluster).await;
+    let mut cluster = start_cluster(1, 1500);
+    for server in 0..4 {
+        let home = rampart_server::Home::new(cluster.get_home(server));
+        let mut config = home.read_config().unwrap();
+        config.vote_version_percent = Some(0);
+        home.write_config(&config).unwrap();
+        cluster.restart(server);
+    }
+    cluster.wait_until_current(&[0, 1, 2, 3]);
+    let position = erase_unsealed_body(&cluster).await;
+    wait_until("sealing waits for the body", || {
+        let status = cluster.get_json(0, "/v1/status").body.to_string();
+        status.contains("sealing_delayed") && status.contains("--protocol-version 9")
+    });
+    assert_eq!(cluster.get_json(0, "/v1/status").body["history"]["sealed_segment_count"], 0);
     verify_order(&cluster, position).await;
+    assert_eq!(cluster.get_json(0, "/v1/proposals").body["proposals"], json!([]));
 }
 
 #[tokio::test]
 async fn version_9_lets_sealing_continue_and_an_order_makes_the_omitted_stub_final() {
     let cluster = start_cluster(0, 3_600_000);
-    let position = stall_sealing(&cluster).await;
-    cluster.run("proposal create --home server-0 --protocol-version 9").expect_success();
+    let position = erase_unsealed_body(&cluster).await;
     cluster.seal_position(position, &[0, 1, 2, 3]).await;
+    assert_eq!(cluster.get_json(0, "/v1/members").body["protocol_version"], 9);
     verify_order(&cluster, position).await;
 }
 

@@ -24,11 +24,12 @@ fn read_first_stripe(cluster: &TestCluster, url: &str) -> Vec<Entry> {
 }
 
 /// Returns members that have pruned the first segment, and the position of a post in its first stripe.
-fn prune_post() -> (TestCluster, Position) {
+fn prune_post(max_version: u32) -> (TestCluster, Position) {
     let mut cluster = start_cluster_with_policy();
     for server in 0..4 {
         let export_url = (server == 0).then(|| format_url(&cluster, "export"));
         restart_with(&mut cluster, server, |config| {
+            config.vote_version_percent = (max_version == 8).then_some(0);
             (config.max_disk_bytes, config.export_url) = (Some(DiskLimit::Bytes(1)), export_url)
         });
     }
@@ -51,7 +52,7 @@ fn wait_for_new_generation(cluster: &TestCluster) {
 
 /// Enacts an order after the loss of all shards of its segment but one, and imports the segment on one member.
 fn import_after_order(protocol_version: u32) {
-    let (mut cluster, position) = prune_post();
+    let (mut cluster, position) = prune_post(protocol_version);
     let (directory, export_url) =
         (cluster.get_directory().to_owned(), format_url(&cluster, "export"));
     // Server 0 caches the stripe, from which `erasure approve` needs the entry.
@@ -135,7 +136,7 @@ fn an_import_restores_a_stripe_that_was_sealed_with_a_stub_from_a_source_with_or
 /// The resolution of a fork moves `data/` away on all servers of one branch.
 #[test]
 fn an_import_returns_the_shards_of_a_data_directory_that_was_moved_away() {
-    let (mut cluster, _) = prune_post();
+    let (mut cluster, _) = prune_post(8);
     let directory = cluster.get_directory().to_owned();
     let expected = read_first_stripe(&cluster, &format_url(&cluster, "export"));
     cluster.kill(3);

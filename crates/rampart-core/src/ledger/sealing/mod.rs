@@ -10,6 +10,7 @@ mod resealing_worker;
 mod seal_scanner;
 mod sealer;
 mod shard_store;
+mod version_proposer;
 mod worker;
 
 pub(super) use canonical::encode_canonical_entry;
@@ -17,6 +18,7 @@ pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
 pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
+pub use version_proposer::VersionProposer;
 pub use worker::KEPT_SNAPSHOT_COUNT;
 pub(super) use worker::{Goal, MAX_UNSEALED_COUNT};
 

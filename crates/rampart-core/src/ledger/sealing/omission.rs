@@ -15,7 +15,7 @@ use rampart_types::{
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Earlier releases halt if a quorum seals another table than theirs.
-const MIN_OMISSION_VERSION: u32 = 9;
+pub(super) const MIN_OMISSION_VERSION: u32 = 9;
 /// The wait for absent members, which may have the body, once a quorum lacks it.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which votes may differ before a member encodes again. It doubles for each attempt
@@ -42,7 +42,8 @@ pub(super) fn describe_error(error: &SealingError, log: &Log) -> String {
     };
     let Some(alternative) = alternative else { return error.to_string() };
     format!(
-        "{error}; {alternative}, or upgrade all servers and run \
+        "{error}; {alternative}, or upgrade all servers. The members then raise the protocol version \
+         by themselves, or with vote_version_percent = 0 by \
          `rampart proposal create --protocol-version {MIN_OMISSION_VERSION}`"
     )
 }
@@ -53,11 +54,18 @@ pub(super) struct OmissionRule {
     /// Since when every poll has ended with a missing body.
     blocked_since: Option<Timestamp>,
     dispute_timer: DisputeTimer,
+    /// Whether only the protocol version has kept the last poll from omitting a body.
+    pub is_version_awaited: bool,
 }
 
 impl OmissionRule {
     pub fn new(member_id: Option<MemberId>) -> Self {
-        Self { member_id, blocked_since: None, dispute_timer: DisputeTimer::default() }
+        Self {
+            member_id,
+            blocked_since: None,
+            dispute_timer: DisputeTimer::default(),
+            is_version_awaited: false,
+        }
     }
 
     /// Returns whether this member, which attests to `seals`, must look for erased bodies in the first
@@ -83,7 +91,7 @@ impl OmissionRule {
 
     /// Restarts the wait for absent members, because the encoding has no more work.
     pub fn reset_timeout(&mut self) {
-        self.blocked_since = None;
+        (self.blocked_since, self.is_version_awaited) = (None, false);
     }
 
     /// Returns the unsealed positions that this member encodes as stubs after the ended `poll`: those for
@@ -97,12 +105,12 @@ impl OmissionRule {
     ) -> BTreeSet<Position> {
         let blocked_since = *self.blocked_since.get_or_insert(now);
         self.blocked_since.take_if(|_| poll.iter_missing_bodies().next().is_none());
-        let state = log.control.get_state().filter(|it| is_omission_supported(it));
+        self.is_version_awaited = false;
         let is_member = |it: &&Arc<ControlState>| {
             self.member_id.is_some_and(|id| it.get_configuration().find_member(&id).is_some())
         };
         let mut positions = BTreeSet::new();
-        let Some(state) = state.filter(is_member) else {
+        let Some(state) = log.control.get_state().filter(is_member) else {
             poll.release_bodies(&positions);
             return positions;
         };
@@ -114,6 +122,10 @@ impl OmissionRule {
             if stub.position > state.get_seals().get_sealed_size()
                 && (has_quorum || lacking_count >= sources.members.len())
             {
+                if !is_omission_supported(state) {
+                    self.is_version_awaited = true;
+                    continue;
+                }
                 tracing::warn!(
                     position = stub.position.0,
                     "a quorum lacks an erased body; sealing its stub"

@@ -101,6 +101,7 @@ impl Resealer {
     pub fn extend_status(&self, mut status: SealingStatus) -> SealingStatus {
         status.attested_generations.clone_from(&self.attested_seals);
         status.error = status.error.or_else(|| self.error.clone());
+        status.awaits_omission |= self.omission_rule.is_version_awaited;
         status
     }
 
@@ -111,6 +112,7 @@ impl Resealer {
         log: &Log,
         now: Timestamp,
     ) -> Result<bool, HaltReason> {
+        self.omission_rule.is_version_awaited |= matches!(result, Err(SealingError::LostStripe(_)));
         match result {
             Err(error @ SealingError::Mismatch(_)) => {
                 tracing::error!("{error}");

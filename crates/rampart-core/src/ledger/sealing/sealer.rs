@@ -36,6 +36,8 @@ pub struct SealingStatus {
     pub attested_generations: Vec<(ConfigurationNumber, Seal)>,
     /// Why sealing waits, until it has got further.
     pub error: Option<String>,
+    /// Whether only the protocol version keeps this member from leaving out a body or a lost stripe.
+    pub awaits_omission: bool,
 }
 
 impl SealingStatus {
@@ -191,6 +193,7 @@ impl Sealer {
             Ok(()) if has_new_seal || self.status.encoded_size > self.max_encoded_size => {
                 self.max_encoded_size = self.max_encoded_size.max(self.status.encoded_size);
                 (self.status.error, self.retry_delay) = (None, MIN_RETRY_DELAY);
+                self.status.awaits_omission = false;
             }
             Ok(()) => {}
             Err(error @ SealingError::Mismatch(_)) => {
@@ -244,6 +247,7 @@ impl Sealer {
                 worker.omitted_positions.insert(position);
                 self.retry_at = effects.now;
             }
+            self.status.awaits_omission = self.omission_rule.is_version_awaited;
         }
         for entry in poll.take_found_entries() {
             worker.fetched_entries.insert(entry.position, entry);
@@ -288,7 +292,7 @@ impl Sealer {
         let goal = Goal { control_state: control_state.clone(), member_id };
         if !worker.has_input() && !worker.is_transfer_due(&goal) {
             // The others may have sealed the segment that has failed.
-            (self.busy_since, self.status.error) = (None, None);
+            (self.busy_since, self.status.error, self.status.awaits_omission) = (None, None, false);
             self.omission_rule.reset_timeout();
         } else if effects.check_deadline(self.retry_at)
             && let Some(mut worker) = self.worker.take()
