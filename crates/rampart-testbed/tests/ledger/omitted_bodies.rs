@@ -4,7 +4,7 @@ use crate::control::sign_record;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
 use rampart_core::ledger::sealing::VersionProposer;
-use rampart_core::protocol::LedgerMessage;
+use rampart_core::protocol::{DataRequest, FragmentRequest, LedgerMessage};
 use rampart_storage::Disk;
 use rampart_storage::checksum::{read_file, write_file};
 use rampart_types::api::{DiskLimit, PruningWait};
@@ -358,7 +358,7 @@ fn a_lost_stripe_blocks_no_new_generation() {
 #[test]
 fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_is_repeated() {
     let prune_body = || {
-        let (mut federation, entry) = commit_body_in_version(8);
+        let (mut federation, entry) = commit_body();
         federation.seal_segments(24);
         let entries = federation.read_log(0);
         for server in 0..4 {
@@ -381,8 +381,15 @@ fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_i
     kept.network.run_for(Duration::from_secs(5));
     entries[entry.position.0 as usize - 1] = entry.to_stub();
     assert!(kept.can_serve_entries(1, &entries[entry.position.0 as usize - 1..200]));
+    // A stripe is not lost while the replies about its void form are outstanding.
+    kept.drop_requests(|request| {
+        matches!(request, DataRequest::Fragments(it) if it.generation == FragmentRequest::OTHER_GENERATION)
+    });
     kept.order_erasure(&entry);
     kept.commit_seal_records(10);
+    assert_eq!(kept.count_seals(), kept.get_sealed_count());
+    kept.drop_requests(|_| false);
+    kept.commit_seal_records(20);
     assert!(kept.network.servers.iter().all(|it| it.disk.open_file(&name).is_err()));
     assert!(kept.can_serve_entries(2, &entries[..200]));
 }

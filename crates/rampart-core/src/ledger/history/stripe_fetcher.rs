@@ -11,7 +11,7 @@ use crate::ledger::LedgerConfig;
 use crate::ledger::effects::Effects;
 use crate::ledger::joining::Joining;
 use crate::ledger::log::ignore_read_error;
-use crate::ledger::sealing::HistoryStores;
+use crate::ledger::sealing::{HistoryStores, count_spare_fragments};
 use crate::ledger::sync::{EntryReply, PeerPoll, Sources};
 use crate::link::Backoff;
 use crate::protocol::{
@@ -97,6 +97,8 @@ struct Fetch {
     exhausted_peers: ServerSet,
     /// Those of them whose last reply was empty, and may have meant that the shard is unreadable.
     ambiguous_peers: ServerSet,
+    /// The peers that have also sent all their fragments of other encodings.
+    other_exhausted_peers: ServerSet,
     /// The peers that have stated that they store the entries, and those that have sent all that they have.
     entry_holders: ServerSet,
     entry_senders: ServerSet,
@@ -264,6 +266,10 @@ impl StripeFetcher {
                 fetch.ambiguous_peers.insert(sender);
             }
         }
+        if is_other {
+            fetch.other_exhausted_peers.remove(sender);
+            fetch.other_exhausted_peers |= ServerSet::from_iter((!has_more).then_some(sender));
+        }
         let has_entries = first_position <= request.position;
         fetch.entry_holders |= ServerSet::from_iter(has_entries.then_some(sender));
         let key = (sender, request.generation);
@@ -415,9 +421,20 @@ impl StripeFetcher {
                 || !(self.request_fragments(position, fetch, missing_count, scope)
                     || self.request_other_encodings(position, fetch, scope)))
         {
+            // An order deletes every form of a lost stripe, so none may be decodable.
+            let answered_peers = fetch.exhausted_peers - fetch.ambiguous_peers;
+            let policy = scope.log.get_body_policy();
+            let mut orders =
+                policy.enacted.iter_targets(position..=position + (self.stripe_entry_count - 1));
+            let has_spares = orders.any(|it| it.1 <= fetch.seal.generation);
             fetch.is_lost = matches!(fetch.own_read, OwnRead::Complete(_))
-                && count_silent_fragments(fetch.exhausted_peers - fetch.ambiguous_peers, scope)
-                    < missing_count
+                && count_silent_fragments(answered_peers, has_spares, scope) < missing_count
+                && count_silent_fragments(
+                    answered_peers & fetch.other_exhausted_peers,
+                    has_spares,
+                    scope,
+                ) + fetch.other_encodings.count_fragments()
+                    < DECODING_FRAGMENT_COUNT
                 && (fetch.entry_holders - fetch.entry_senders).is_empty();
             fetch.end_pass(self.request_timeout, scope.effects.now);
             fetch.next_pass_at.inspect(|time| scope.effects.schedule_poll(*time));
@@ -527,8 +544,8 @@ impl StripeFetcher {
 }
 
 /// Returns the number of fragment indexes that the retained assignments give to other servers than
-/// this one and `exhausted_peers`.
-fn count_silent_fragments(exhausted_peers: ServerSet, scope: &Scope) -> usize {
+/// this one and `exhausted_peers`, and those of their spares if the stripe `has_spares`.
+fn count_silent_fragments(exhausted_peers: ServerSet, has_spares: bool, scope: &Scope) -> usize {
     let is_silent = |id: MemberId| {
         Some(id) != scope.goal.member_id
             && scope.directory.find_by_id(&id).is_none_or(|it| !exhausted_peers.contains(it))
@@ -537,7 +554,10 @@ fn count_silent_fragments(exhausted_peers: ServerSet, scope: &Scope) -> usize {
         let members = it.iter_members().filter(|(_, member)| is_silent(member.id));
         members.flat_map(|(index, _)| it.assignment.get_fragment_indexes(index))
     });
-    BTreeSet::from_iter(indexes).len()
+    match BTreeSet::from_iter(indexes).len() {
+        count @ 1.. if has_spares => count + count_spare_fragments(scope.log.get_committee()),
+        count => count,
+    }
 }
 
 impl Fetch {
@@ -562,6 +582,7 @@ impl Fetch {
             redundancy: 1,
             exhausted_peers: ServerSet::EMPTY,
             ambiguous_peers: ServerSet::EMPTY,
+            other_exhausted_peers: ServerSet::EMPTY,
             entry_holders: ServerSet::EMPTY,
             entry_senders: ServerSet::EMPTY,
             is_lost: false,

@@ -9,6 +9,7 @@ mod layout;
 mod other_generations;
 mod spares;
 
+pub(in crate::ledger) use spares::count_spare_fragments;
 pub(super) use spares::select_spare_indexes;
 
 use crate::ledger::{ObjectStore, ObjectWriter};

@@ -6,7 +6,7 @@ use crate::ledger::history::stripe::{
     SealedStripe, StripeDescriptor, encode_entries, merge_fragments,
 };
 use rampart_types::fragments::{FragmentSet, VerifiedFragments};
-use rampart_types::{BodyPolicy, Digest, Entry, ServerIndex};
+use rampart_types::{BodyPolicy, DECODING_FRAGMENT_COUNT, Digest, Entry, ServerIndex};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The fragment root, and the length of the padded stripe.
@@ -60,6 +60,17 @@ impl OtherEncodings {
                 *encoding = Encoding::Decoded(stripe.map(Arc::new));
             }
         }
+    }
+
+    /// Returns the most fragments that have arrived of one encoding that may be the stripe's.
+    pub fn count_fragments(&self) -> usize {
+        let counts = self.encodings.values().map(|encoding| match encoding {
+            Encoding::Incomplete(fragments) => {
+                fragments.as_ref().map_or(0, |it| it.iter_indexes().len())
+            }
+            Encoding::Decoded(stripe) => stripe.as_ref().map_or(0, |_| DECODING_FRAGMENT_COUNT),
+        });
+        counts.max().unwrap_or(0)
     }
 
     /// Returns the canonical stripe, or one whose stubs are final or have `min_sender_count` senders (E2).

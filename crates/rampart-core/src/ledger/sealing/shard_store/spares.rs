@@ -15,7 +15,7 @@ const SPARE_KIND: &str = "shard-spare";
 
 /// Returns the number of further fragments with which a quorum decodes a stripe after `f + 1` lost
 /// disks. The shards of members that have missed a new generation cannot help with its changed stripes.
-fn count_spare_fragments(committee: Committee) -> usize {
+pub(in crate::ledger) fn count_spare_fragments(committee: Committee) -> usize {
     let holder_count = (committee.get_quorum() - committee.get_weak_quorum()).max(1);
     DECODING_FRAGMENT_COUNT.saturating_sub(holder_count * committee.get_shard_fragment_count())
 }
