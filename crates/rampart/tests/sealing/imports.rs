@@ -71,6 +71,11 @@ fn import_after_order(protocol_version: u32) {
     wait_until("the export has the stub", || {
         has_exported_body(&cluster, &export_url, position) == Some(false)
     });
+    // The export has the stub from the approval on, but the import reads the log of server 1.
+    wait_until("server 1 has the enacted order", || {
+        let arguments = format!("erasure list --json --server {}", cluster.get_url(1));
+        run_rampart(&directory, &arguments).expect_json(0)["enacted_target_count"] == 1
+    });
     if protocol_version == 9 {
         wait_for_new_generation(&cluster);
     }
@@ -79,11 +84,13 @@ fn import_after_order(protocol_version: u32) {
     // A restart ends the pause between two attempts of a repair.
     [2, 3].into_iter().for_each(|server| cluster.restart(server));
     wait_for_new_generation(&cluster);
+    // In version 8, the shards of the quorum that has sealed the new generation have the stripe.
     wait_until("the members have their fragments of the stripe", || {
-        (2..4).all(|server| {
-            let url = format_url(&cluster, &format!("server-{server}/data"));
-            !list_objects(&url, "shard-spare-1-").iter().all(|it| it.ends_with(".tmp"))
-        })
+        protocol_version == 8
+            || (2..4).all(|server| {
+                let url = format_url(&cluster, &format!("server-{server}/data"));
+                !list_objects(&url, "shard-spare-1-").iter().all(|it| it.ends_with(".tmp"))
+            })
     });
     cluster.kill(1);
     assert_eq!(read_first_stripe(&cluster, &cluster.get_url(3)), expected);
