@@ -38,3 +38,4 @@ the p99 from 5.7 to 3.8 s, and it passed the test of K30. It is not kept, becaus
 | Proposed forwards, and [held-01's rule](held-01-futile-wait.md) only in timely rounds (chosen) | 24 | 24.6% | 6.2 s | 1,800 |
 
 The first chosen change also lowers K30's p99 from 7.6 to 6.9 s. It adds 0.1 to 0.2 s to the p99.9 under `withhold-in-turn` and `reveal-to-one`, and nothing under `future-vertices` (six seeds of 31 servers).
+Its first version also left the forwards at crashed relays, which refused events in two tests of `retries`.

@@ -329,6 +329,8 @@ impl Forwarder {
             }
             _ => FOLLOWING_TIMEOUT,
         };
+        // These are probably only slow, so a retry would repeat what they have proposed.
+        let slow_relays = view.peers.get_reachable() - view.get_excluded();
         let is_late = |(relay, _): &ForwardKey, forward: &mut Forward| {
             if self.mode != OriginMode::Voter {
                 let timeout = saving_timeout + view.peers.get_bounded_round_trip(*relay) * 3;
@@ -351,10 +353,9 @@ impl Forwarder {
                 }
                 _ => settled_round,
             };
-            // An excluded author's vertex may never enter the history, whoever acknowledges its batch.
-            // Other avoided relays are mostly slow, and a retry would repeat what they have proposed.
+            // An avoided author's vertex may never enter the history, whoever acknowledges its batch.
             avoided.contains(*relay)
-                && (forward.progress == Progress::Sent || view.get_excluded().contains(*relay))
+                && (forward.progress == Progress::Sent || !slow_relays.contains(*relay))
                 || view.now >= self.timeouts_resume_at
                     && (forward.is_late(view, settled_round, stored_round)
                         || extra_rounds == 0
