@@ -20,7 +20,8 @@ had a load average of 40 to 300 from other work.
 | `edge_case_signatures` | 1 of about 40 on 32 cores; 1 of 5 with pauses of up to 2 s | A server that is 16 rounds behind answers `unavailable`, as documented. With rounds of 5 ms that takes a pause of 80 ms | The helpers that submit to one server retry on that code, as clients do |
 | `commits_a_wiped_server_and_a_mirror` | 1 of 2 | It asked a restarted server that did not listen yet | It waits until that server is `current` |
 | `members_report_a_missing_vote` | 1 of 2 | The membership summary is sampled, and was older than the cause | It waits for a summary with a reason |
-| `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | None yet |
+| `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | None yet: [flaky-02](bugs/flaky-02-entries-outrun-the-snapshot.md) |
+| `partial-batches.toml` | 12 of 14 in a development build on two cores | Rounds slowed down to 500 ms for a backlog that did not exist: see below | |
 | `a_receipt_beyond_a_rolled_back_log` | Twice at a load average of 250 | It waits for 12 rounds, and proposals pause `gc_depth` rounds after the last certificate | It waits for those rounds or for the pause, whichever comes first, and now also for the cause after the restart. It passes with a delay of 8 s before that restart |
 | `up_and_down_refuse_invalid_arguments` | Always, beside six reserved blocks of ports | `cluster up --servers 1024` searched for 2,048 consecutive ports before it checked the memory, and other tests' clusters left none | The command searches last. The test reserves such blocks itself |
 | `follower.toml` | 1 of 11, with seed 951709714, while the machine was a third slower than usual | Not traced. No event was saved in 90 s once the quorum needed the limited server. That server was stopped for 6 to 20 s at a time, also before it became a follower, so the limiter's debt is the suspect | [A bound on that debt](bugs/journal-10-cpu-limit-stops-for-seconds.md) |
@@ -64,7 +65,23 @@ The bound on the refusals of K25 is a higher number than before, because seed 0 
 For K25, [the fix of held-01](bugs/held-01-futile-wait.md) is most of that rise. **Its test is therefore weaker than before,** and seed 0 would fail the old bound.
 That error is about 2.5 points for K24, so its bound can still flip.
 
+## Refusals in `partial-batches.toml`
+
+It refused 3 to 85 of about 2,800 events, with a p99 of 2.2 to 3.6 s, and the pacing interval swung between 100 and 500 ms. The first guesses were the shared disk and the small budget for verification on two cores.
+
+| Variant, on two cores | Runs with refusals | p99 |
+|---|---|---|
+| Homes in memory | 8 of 8 | 2.3 to 3.6 s |
+| The same with a `verification_load_percent` of 50 | 2 of 3 | 1.6 to 3.0 s |
+| The same with a `max_round_interval_ms` of 100, which disables the longer rounds of a backlog | 0 of 3 | 0.8 s |
+| The same, but a backlog also needs late last batches of most peers (not kept) | 0 of 4 | 1.0 to 2.5 s |
+| Release 0.4.0, in a release build | 0 of 6 | 1.1 to 2.2 s |
+
+Among 7 servers a round can have the two liars' batches and one honest one, so one late honest batch counts as most of them.
+
 ## What remains
+
+`a_pruned_segment_in_shard_stores_stays_readable_after_a_resume_has_voided_its_order` has failed once for an unknown cause. It passed 4 of 4 runs beside two busy loops on two cores.
 
 Pauses of up to 2 s broke `nearby_peers_get_a_vertex` in 4 of 60 runs. A vertex waits at most 750 ms for its batch there.
 

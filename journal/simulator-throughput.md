@@ -36,4 +36,4 @@ All three run protocol version 8, whose execution counts a record only for the f
 | Chosen: with `--allow-known-issues`, `simulate` repeats the timeout while version 8 seals at least once in `2 * (wave_length + 4)` rounds | |
 
 That requires half of the rate that version 8 allows. It covers only the checks on the disks, and only a backlog that existed when the faults ended. The summary lists such seeds. It was the default at first, but that made the checker more tolerant than before, so these seeds still fail without the option.
-`the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains` checks that a backlog which stops still fails.
+With the option, all three seeds converge. `the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains` checks that a backlog which stops still fails.

@@ -628,3 +628,26 @@ fn an_outdated_release_halts_before_it_installs_a_snapshot_and_serves_its_log() 
     let reason = &federation.network.get_process(JOINER).halt_reason;
     assert!(matches!(reason, Some(HaltReason::UpgradeRequired(_))), "{reason:?}");
 }
+
+/// Returns the first position of an empty server that gets the seal's manifest after `delay`, and
+/// every other message at once.
+fn join_with_manifest_delay(delay: Option<Duration>) -> Position {
+    let mut federation = TestFederation::start(4, 3);
+    federation.seal_segments(18);
+    federation.network.link_model = Box::new(move |_, _, message| match message {
+        LedgerMessage::Manifest { .. } => delay,
+        LedgerMessage::OldEntries { .. } => None,
+        _ => Some(Duration::from_millis(1)),
+    });
+    federation.network.start(JOINER);
+    federation.wait_for_joiner();
+    federation.get_joiner_log().get_first_position()
+}
+
+#[test]
+#[should_panic(expected = "known issue flaky-02")]
+fn an_empty_server_waits_for_a_late_offer_of_a_snapshot_but_not_for_a_missing_one() {
+    assert_eq!(join_with_manifest_delay(None), Position(1), "control");
+    let first_position = join_with_manifest_delay(Some(Duration::from_millis(800)));
+    assert!(first_position > Position(1), "known issue flaky-02: it has downloaded all entries");
+}
