@@ -37,3 +37,8 @@ All three run protocol version 8, whose execution counts a record only for the f
 
 That requires half of the rate that version 8 allows. It covers only the checks on the disks, and only a backlog that existed when the faults ended. The summary lists such seeds. It was the default at first, but that made the checker more tolerant than before, so these seeds still fail without the option.
 With the option, all three seeds converge. `the_convergence_check_waits_for_a_backlog_of_seals_only_on_request_and_while_it_drains` checks that a backlog which stops still fails.
+
+## New seeds
+
+Seeds from 9314100000, 9315100000, 9316100000 and 9317100000 on ran on five successive builds up to `6a098357`, every eighth group of 50 with `--upgraded`. Four cores ran about 70 a minute.
+Of the first 7,000, two miss the default timeout: 9314100478 shows [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md), and one of 9315101400 to 9315101449 shows seed-08. Both converge with `--allow-known-issues`.
