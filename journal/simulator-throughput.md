@@ -41,4 +41,4 @@ With the option, all three seeds converge. `the_convergence_check_waits_for_a_ba
 ## New seeds
 
 Seeds from 9314100000, 9315100000, 9316100000 and 9317100000 on ran on five successive builds up to `6a098357`, every eighth group of 50 with `--upgraded`. Four cores ran about 70 a minute.
-Of the first 7,000, two miss the default timeout: 9314100478 shows [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md), and one of 9315101400 to 9315101449 shows seed-08. Both converge with `--allow-known-issues`.
+Of the first 7,000, two miss the default timeout: 9314100478 shows [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md), and 9315101418 shows seed-08. Both converge with `--allow-known-issues`.
