@@ -4,7 +4,7 @@
 - **How it showed:** in the ledger's tests, a server with three entries of another branch returned after its peers had pruned that position. It installed a snapshot, the backfill overwrote its entries, and nobody halted. `resume plan` took any certificate at a pruned position for kept.
 - **Same kind:** a pending certificate that a snapshot passed was dropped as consistent. The ledger also took a presented certificate of a pruned position for consistent, so by reading the API's `conflicting` ended in a timeout without a halt.
 - **Cause:** a root inside a pruned stripe needs that stripe, and each of these places took the unknown root for the expected one.
-- **Fix:** before an installation a server stores its head's certificate in `pruned-certificates`, and so it does with those presented ones. It fetches that one stripe, and halts all servers with the usual proof if the roots differ. Until then the backfill leaves those entries alone. A stopped server cannot fetch a stripe, so a resume refuses evidence that it cannot compare. An exporter whose log ends at a pruned position is treated like an absent server: it compares its log in the new epoch.
+- **Fix:** before an installation a server stores its head's certificate in `pruned-certificates`, and so it does with those presented ones. It fetches that one stripe, and halts all servers with the usual proof if the roots differ. Until then the backfill leaves those entries alone. A stopped server cannot fetch a stripe, so a resume refuses [its own evidence](fix-104-old-evidence-blocks-a-resume.md) and clients' files that it cannot compare. An exporter whose log ends at a pruned position is treated like an absent server: it compares its log in the new epoch.
 - **Tests:** four in `ledger::halting`, from `a_fork_at_a_position_that_all_peers_have_pruned_halts_all_servers` on, one in `ledger::epochs`, and the end of `pruned_members_and_a_pruned_mirror_serve_all_history`.
 - **Cost:** one stripe and two fsyncs for each installation over a log. An `--evidence` file from before the first stored position makes a resume refuse. It must be presented to a running server instead.
 

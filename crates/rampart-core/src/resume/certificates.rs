@@ -53,16 +53,18 @@ pub(super) fn collect_certificates(
     let own_index = participant.context.own_index;
     let detached = participant.detached_certificate.as_ref().map(|it| it.checkpoint);
     add_checkpoints(CertificateSource::Detached(own_index), detached.as_slice());
-    for certificate in read_own_evidence(participant, store)? {
-        add_checkpoints(CertificateSource::Evidence(own_index), &[certificate.checkpoint]);
-    }
+    let own_evidence: Vec<_> =
+        read_own_evidence(participant, store)?.into_iter().map(|it| it.checkpoint).collect();
+    add_checkpoints(CertificateSource::OwnEvidence(own_index), &own_evidence);
     for export in &exports.summaries {
         add_checkpoints(CertificateSource::Head(export.server), export.head.as_slice());
         add_checkpoints(
             CertificateSource::Detached(export.server),
             export.detached_checkpoint.as_slice(),
         );
-        add_checkpoints(CertificateSource::Evidence(export.server), &export.evidence);
+        let mut evidence = export.evidence.clone();
+        evidence.retain(|it| export.server != own_index || !own_evidence.contains(it));
+        add_checkpoints(CertificateSource::Evidence(export.server), &evidence);
     }
     Ok(certificates)
 }

@@ -18,6 +18,8 @@ pub(super) enum CertificateSource {
     Detached(ServerIndex),
     /// A client has presented it to a server, or it is in that server's proof of a fork.
     Evidence(ServerIndex),
+    /// Like `Evidence`, in this server's own `data/`. Anyone can put an old certificate in an export.
+    OwnEvidence(ServerIndex),
     /// In a file of `--evidence`.
     File(String),
 }
@@ -42,9 +44,9 @@ impl KnownCertificate {
             CertificateSource::Detached(_) => {
                 "they follow a damaged block, so restore that block from a backup or a peer"
             }
-            CertificateSource::Evidence(_) | CertificateSource::File(_) => {
-                "plan with the export of a server that has them"
-            }
+            CertificateSource::Evidence(_)
+            | CertificateSource::OwnEvidence(_)
+            | CertificateSource::File(_) => "plan with the export of a server that has them",
         }
     }
 }
@@ -55,7 +57,7 @@ impl fmt::Display for KnownCertificate {
             CertificateSource::Head(server) | CertificateSource::Detached(server) => {
                 write!(formatter, "server {server} has certified entries")
             }
-            CertificateSource::Evidence(server) => {
+            CertificateSource::Evidence(server) | CertificateSource::OwnEvidence(server) => {
                 write!(formatter, "server {server} has evidence of certified entries")
             }
             CertificateSource::File(name) => write!(formatter, "{name} proves certified entries"),
@@ -157,9 +159,13 @@ impl PlanConflicts {
                     "{message}; that server halts after its start if they are of another branch"
                 ))
             }
-            CertificateSource::Evidence(_) => self.add_conflict(format!(
-                "{message}; unless that server reports a fork, run it until it has downloaded the \
-                 log, and export again"
+            // A fork that they prove halts that server, and gives each of its peers the proof.
+            CertificateSource::Evidence(_) => self.warnings.push(format!(
+                "{message}; that server reports a fork if they are of another branch"
+            )),
+            CertificateSource::OwnEvidence(_) => self.add_conflict(format!(
+                "{message}; unless this server reports a fork, run it beside its peers until it has \
+                 compared them, and export again"
             )),
             CertificateSource::File(_) => self.add_conflict(format!(
                 "{message}; pass that file to `rampart present`, and omit it once it is consistent"
@@ -263,6 +269,32 @@ impl PlanConflicts {
             Ordering::Greater => Ok(false),
             Ordering::Equal => Ok(checkpoint.log_root == self.planned.log_root),
             Ordering::Less => is_prefix(checkpoint),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use borsh::BorshDeserialize;
+
+    #[test]
+    fn only_own_evidence_and_own_files_at_a_pruned_position_refuse_a_plan() {
+        let empty = Checkpoint::deserialize(&mut &[0; 512][..]).unwrap();
+        let checkpoint = Checkpoint { log_size: Position(1), ..empty };
+        let commit_index = Epoch(1).get_start_index();
+        let planned = Checkpoint { commit_index, log_size: Position(9), ..empty };
+        for (source, expected) in [
+            (CertificateSource::Head(ServerIndex(3)), false),
+            (CertificateSource::Evidence(ServerIndex(3)), false),
+            (CertificateSource::OwnEvidence(ServerIndex(0)), true),
+            (CertificateSource::File("receipt.json".into()), true),
+        ] {
+            let certificates = [KnownCertificate { source, checkpoint }];
+            let mut conflicts = PlanConflicts::new(planned);
+            let is_prefix = |_| Err(StoreError::Pruned(Position(5)));
+            conflicts.check_certificates(&certificates, Epoch(0), &is_prefix).unwrap();
+            assert_eq!(conflicts.resolve_conflicts(None).is_err(), expected, "{}", certificates[0]);
         }
     }
 }
