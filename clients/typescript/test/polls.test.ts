@@ -99,3 +99,18 @@ test("a client refuses the receipt of retired keys without an informed server or
   const receipt = await (await connectClient(context, [serveBranch(outdated), serveBranch(outdated)])).fetchEvent(outdatedEntry.id);
   assert.throws(() => assert.equal(receipt, undefined, "known issue journal-04: unchanged founders send the same bytes"), /known issue journal-04/);
 });
+
+test("an unproven claim of later signers does not block a lookup on an honest server that is not current", TEST_OPTIONS, async (context) => {
+  const receipt = founders.buildReceipt(1);
+  const certificate = founders.getCertificate();
+  const falseCertificate = { ...certificate, checkpoint: { ...certificate.checkpoint, committee_digest: "00".repeat(32) } };
+  const serveWithoutQuorum: RequestListener = ({ url }, response) =>
+    sendJson(response, 200, url === "/v1/checkpoint" ? { certificate } : url!.includes("configurations") ? founders.getChain() : { receipt }, "no_quorum");
+  const refuseRequest: RequestListener = (_, response) => response.writeHead(503).end();
+  const claimLaterSigners: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? sendJson(response, 200, { certificate: falseCertificate }) : refuseRequest(request, response);
+  const fetchReceipt = async (liar: RequestListener) => (await connectClient(context, [serveWithoutQuorum, liar])).fetchEvent(receipt.entry.id);
+  assert.equal((await fetchReceipt(refuseRequest))?.entry.position, 1);
+  const result = await fetchReceipt(claimLaterSigners).then((fetched) => fetched?.entry.position, String);
+  assert.throws(() => assert.equal(result, 1, "known issue fix-114: an honest member with a late chain sends the same replies"), /known issue fix-114/);
+});

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Account, Client, type Entry, type EntryQuery, Federation } from "../src/index.js";
 import { checkMatches } from "../src/matches.js";
+import { connectClient, founders, serveBranch } from "./branch.js";
 import { startCluster, startHttpServer, TEST_OPTIONS } from "./support.js";
 
 test("filtered reads are verified, and pass over a server that changes an entry", TEST_OPTIONS, async (context) => {
@@ -42,5 +43,24 @@ test("filtered reads are verified, and pass over a server that changes an entry"
 
   for (const [query, entries, next] of [[{ kind: "vote" }, [log[0]!], 5], [{ from: 2 }, [log[0]!], 5], [{}, [], 10], [{}, [], 1]] as const) {
     assert.throws(() => checkMatches(query, [...entries], next, 8, true), { reason: "position" });
+  }
+});
+
+test("a read without a cursor succeeds after a rollback that has voided neither its range nor the previous one", TEST_OPTIONS, async (context) => {
+  const common = founders.addPosts("kept", 1);
+  const [voided, resumed] = [common.addPosts("void", 1), common.startEpoch(1).addPosts("new", 2)];
+  const readAfterRollback = async (previousLimit: number) => {
+    let branch = voided;
+    const client = await connectClient(context, [serveBranch(() => branch)]);
+    await client.fetchEntries({ kind: "post", from: 1, limit: previousLimit });
+    branch = resumed;
+    const fetchPositions = () => client.fetchEntries({ kind: "post", from: 3, limit: 2 }).then(({ entries }) => entries.map(({ position }) => position), String);
+    return [await fetchPositions(), await fetchPositions()];
+  };
+  assert.deepEqual(await readAfterRollback(1), [[3, 4], [3, 4]]);
+  const results = await readAfterRollback(2);
+  for (const result of results) {
+    assert.throws(() => assert.deepEqual(result, [3, 4], "known issue fix-111: the remembered cursor is that of the end of the log"), /known issue fix-111/);
+    assert.match(String(result), /^RollbackError/);
   }
 });
