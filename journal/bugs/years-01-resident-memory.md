@@ -1,10 +1,31 @@
-# years-01: resident memory has not levelled off after six compressed years
+# years-01: resident memory rose through six compressed years (fixed in a smaller run)
 
 - **Effect:** in [the scenario](../years.md), the anonymous resident memory of members that keep running was 61 to 66 MiB in year 4, and 77 to 88 MiB in year 6. The limit is a rise of 15%.
-- **Test:** `benchmarks/years.py`, whose last assertion fails with `known issue years-01`. A rise above 50% is a new failure.
-- **Cause:** not proven. The live heap is level, so it is probably memory that the allocator keeps for about 35 threads. No run was long enough to show a bound.
+- **Cause:** no leak, but three things that fill slowly.
+  1. The ring buffers of recent Merkle nodes doubled their capacity, to 13.8 MiB for about 7 MB of nodes. A ring makes all of it resident, which takes about 200,000 entries.
+  2. The cache of old stripes never expired. Each erasure and old read added to it, up to 16 MiB of encoded entries and about twice that with their decoded form.
+  3. The allocator keeps about 50 MiB beyond the live heap, and reaches that after about 400,000 entries.
+- **Fix:** the rings have their exact capacity, and a stripe leaves the cache 30 to 60 s after its last read. The allocator is unchanged, because its share levels off. `purge_delay=0` saved 10 to 25 MiB, but more page faults cost CPU time.
+- **Tests:** `a_level_keeps_its_last_nodes_without_spare_capacity` in `rampart-storage`, and `a_stripe_leaves_memory_within_a_minute_of_its_last_read` in `rampart-server`.
+- **Not rerun:** `benchmarks/years.py` itself. Its fourth year ends at about 215,000 entries, before the allocator has levelled off, so its last assertion may still fail with `known issue years-01`.
 
-## Evidence
+## Thirteen years on ten members
+
+The steps of that scenario without liars, full disks and the upgrade, at 1,000 events a second. Three members were replaced each year. Six stayed: four with the fix, in a development build, and two with the earlier release build.
+Each figure is their mean anonymous resident size at the ends of two years, in one run.
+
+| Years | Entries at the end | With the fix, MiB | Without |
+|---|---|---|---|
+| 2 and 3 | 176,000 | 59 | 61 |
+| 4 and 5 | 341,000 | 63 | 68 |
+| 6 and 7 | 507,000 | 69 | 74 |
+| 8 and 9 | 648,000 | 71 | 80 |
+| 10 and 11 | 870,000 | 70 | 86 |
+| 12 and 13 | 1,111,000 | 70 | 85 |
+
+An earlier run shared its three cores with simulations. It stopped in year 6, where the replacement took 350 s and 105 outcomes stayed unknown, without a violation. That was not traced.
+
+## The first search
 
 One of 16 members ran with jemalloc's heap profiler, sampling every 8 KiB. It also served the old reads.
 
@@ -25,5 +46,3 @@ Options of mimalloc, each on one of 16 members in one run. None ends the rise.
 | `purge_delay=0` | 33.0 | 42.7 | 47.6 |
 | `purge_delay=100` | 34.1 | 42.9 | 48.5 |
 | `generic_collect=200`, `page_full_retain=0` | 38.4 | 51.1 | 57.3 |
-
-Next: run 20 years on an idle machine, and if the rise continues, print mimalloc's pages by size class.
