@@ -375,7 +375,10 @@ fn compare_with_log(
 /// Returns whether `log` has passed the final position of `transition` without that change. If its
 /// certificate is valid, it is then of another branch or a resume has voided it.
 pub(super) fn is_skipped_by(log: &Log, transition: &Transition) -> bool {
-    transition.certificate.checkpoint.log_size <= log.get_head().log_size
+    let checkpoint = transition.certificate.checkpoint;
+    // A certificate of a later epoch would stay pending as evidence.
+    checkpoint.commit_index.get_epoch() <= log.get_epoch()
+        && checkpoint.log_size <= log.get_head().log_size
         && (log.control.get_state())
             .is_some_and(|it| it.get_configuration().number < transition.change.number)
 }

@@ -195,3 +195,45 @@ fn a_restart_uses_no_proof_or_progress_of_a_voided_day() {
         assert_eq!(second_end.unwrap().certificate.proof_digest, expected_digest, "{key:?}");
     }
 }
+
+/// Returns a federation in epoch 0 whose server 0 has received a transition of epoch 1 within its log.
+fn deliver_later_transition() -> TestFederation {
+    use rampart_types::{Checkpoint, ControlDigests, ParameterValue, ServerIndex, Transition};
+    let mut federation = TestFederation::start(4, 2);
+    federation.commit_votes(2, 3);
+    let configuration = &federation.federation.configuration;
+    let mut change = configuration.create_empty_change();
+    change.parameters.insert("gc_depth".into(), ParameterValue::Integer(50));
+    let (control_state, sealed_segment) = Default::default();
+    let digests = ControlDigests { control_state, sealed_segment };
+    let certificate = federation.sign_checkpoint(Checkpoint {
+        commit_index: Epoch(1).get_start_index() + 1,
+        log_root: Default::default(),
+        resume_digest: digests
+            .compute_transition_digest(&change.compute_digest(&configuration.digest)),
+        ..federation.certificates[0].checkpoint
+    });
+    let message = LedgerMessage::Transition(Box::new(Transition { change, digests, certificate }));
+    let input = rampart_core::ledger::LedgerInput::Message { sender: ServerIndex(1), message };
+    federation.network.deliver(0, input);
+    federation.network.run_for(Duration::from_secs(5));
+    assert_eq!(federation.network.get_process(0).status.counters.invalid_reply_count, 0);
+    federation
+}
+
+#[test]
+fn a_transition_of_a_later_epoch_is_not_stored_as_evidence() {
+    let federation = deliver_later_transition();
+    assert_eq!(federation.network.get_process(0).status.unreached_checkpoint, None);
+}
+
+/// A mirror needs that transition in order to verify its upstreams' certificates of the new epoch.
+#[test]
+#[should_panic(expected = "known issue fix-112")]
+fn a_transition_of_a_later_epoch_within_a_void_log_is_kept_or_halts_the_server() {
+    let federation = deliver_later_transition();
+    let process = federation.network.get_process(0);
+    let key = DayRecordKey::Transition(rampart_types::ConfigurationNumber(1));
+    let is_kept = process.log.read_day_record(key).unwrap().is_some_and(|it| !it.is_empty());
+    assert!(is_kept || process.halt_reason.is_some(), "known issue fix-112: it is dropped");
+}
