@@ -6,4 +6,5 @@
 - **Fix:** once a server has erased any body, it truncates a file to its segment's length when that segment ends, and keeps one spare file. So all pruned bytes go with the next use of their file.
 - **Rejected:** never recycling again, which makes every `fdatasync` write metadata. Looking for erased events in each batch, which hashes every event once more.
 - **Test:** `body_that_returns_after_its_erasure_does_not_outlast_the_next_use_of_its_file`.
+- **Rerun:** the seed fails on release 0.4.0, and passes with only this change applied to it.
 - **Cost:** on such a server, the group commits by which a segment exceeds its file's previous one are appended. That is about 0.3 ms more each, by the [earlier measurement](../write-ahead-log.md).

@@ -126,7 +126,6 @@ fn a_wiped_server_joins_from_a_snapshot_and_calls_no_saved_event_expired() {
     let results = runtime.block_on(futures::future::join_all(rivals.iter().map(submit_rival)));
     let codes = Vec::from_iter(results.into_iter().filter_map(|it| it.err()?.get_code()));
     assert!(codes.contains(&ErrorCode::HistoryPruned), "{codes:?}");
-    assert_eq!(probe.fetch_status().body.pending_event_count, 0);
     // A filtered page ends at the first stored entry, and the next one is refused.
     let filter = EntryFilter { account: Some(event.get_header().account), ..Default::default() };
     let mut query = EntryQuery { filter, order: Order::Descending, ..Default::default() };

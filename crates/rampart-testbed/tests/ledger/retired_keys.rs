@@ -1,6 +1,6 @@
 //! Stolen keys of a past configuration halt no server that downloads its entries (M10).
 
-use crate::federation::{TestFederation, get_stored_index};
+use crate::federation::TestFederation;
 use rampart_core::protocol::{LedgerMessage, PrefixProof};
 use rampart_types::crypto::deal_federation;
 use rampart_types::{
@@ -13,7 +13,7 @@ use std::time::Duration;
 const DOWNLOADER: usize = 3;
 const COMMIT_COUNT: usize = 12;
 /// The commits whose states are forged in every reply.
-const FORGED_INDEXES: std::ops::Range<usize> = 2..6;
+const FORGED_INDEXES: std::ops::Range<usize> = 3..7;
 const DIGESTS: ControlDigests =
     ControlDigests { control_state: Digest([1; 32]), sealed_segment: Digest([0; 32]) };
 
@@ -73,7 +73,9 @@ fn download_beside_forged_states(forge_state: fn(&mut CertifiedState)) {
 
     let process = test.network.get_process(DOWNLOADER);
     assert!(process.halt_reason.is_none(), "{:?}", process.halt_reason);
-    assert!(get_stored_index(&test.network, DOWNLOADER) >= FORGED_INDEXES.end as u64);
+    assert!(
+        process.log.get_log_size() >= test.certificates[FORGED_INDEXES.end].checkpoint.log_size
+    );
     for served in &process.served_blocks {
         // Nothing contradicts a commit index that is only too low.
         let select_fields = |it: Checkpoint| (it.log_root, it.day, it.resume_digest);

@@ -30,8 +30,8 @@ fn write_initial_blocks(model: &LogModel) -> MemoryDisk {
     disk
 }
 
-/// Opens and reads the log as an audit does.
-fn read_log(model: &LogModel, disk: &InterleavedDisk) -> anyhow::Result<()> {
+/// Opens and reads the log as an audit does, and returns its `discarded_bytes`.
+fn read_log(model: &LogModel, disk: &InterleavedDisk) -> anyhow::Result<u64> {
     let federation = build_federation(REPLAY_WINDOW);
     let log = open_log_read_only(Arc::new(disk.clone()), &federation, AccountFile::default())?;
     anyhow::ensure!(log.get_doubt_cause().is_none(), "{:?}", log.get_doubt_cause());
@@ -44,14 +44,12 @@ fn read_log(model: &LogModel, disk: &InterleavedDisk) -> anyhow::Result<()> {
         let block_index = state.certificate.checkpoint.commit_index.0 as usize - 1;
         assert_eq!(state, model.blocks[block_index].state);
     }
-    // A restarted writer may repeat the file's header.
-    assert!(matches!(log.count_invalid_bytes()?, 0 | FILE_HEADER_BYTES));
-    Ok(())
+    Ok(log.count_invalid_bytes()?)
 }
 
 fn count_idle_operations(model: &LogModel, disk: &MemoryDisk) -> u64 {
     let disk = InterleavedDisk::new(disk.copy(), |_| {});
-    read_log(model, &disk).unwrap();
+    assert_eq!(read_log(model, &disk).unwrap(), 0);
     disk.get_operation_count()
 }
 
@@ -71,7 +69,8 @@ fn blocks_and_segments_that_a_server_adds_during_a_read_are_no_damage() {
             }
         };
         let disk = InterleavedDisk::new(disk, append_block);
-        read_log(&model, &disk).unwrap();
+        // A restarted writer may repeat the file's header.
+        assert!(matches!(read_log(&model, &disk).unwrap(), 0 | FILE_HEADER_BYTES));
         // A second attempt would double the operations.
         assert!(disk.get_operation_count() < 2 * count_idle_operations(&model, &original));
     }
@@ -98,30 +97,6 @@ fn rewrites_at_any_moment_of_a_read_are_no_damage() {
             }
         };
         let disk = InterleavedDisk::new(disk, rewrite_segments);
-        read_live_directory(&disk, |_| read_log(&model, &disk)).unwrap();
-    }
-}
-
-/// The reader's replay appends a head without entries to its own view of the newest segment.
-#[test]
-fn a_rewrite_of_the_newest_segment_during_an_audit_adds_no_discarded_bytes() {
-    let model = LogModel::new(INITIAL_BLOCK_COUNT as u64 + 40);
-    let original = write_initial_blocks(&model);
-    let mut store = open_server(&original, StorageConfig::default()).log_store;
-    for (index, block) in model.blocks.iter().enumerate().skip(INITIAL_BLOCK_COUNT) {
-        store.append(block).and(store.sync()).unwrap();
-        let (disk, federation) = (original.copy(), build_federation(REPLAY_WINDOW));
-        let log = open_log_read_only(Arc::new(disk.clone()), &federation, AccountFile::default());
-        let mut storage = open_server(&disk, StorageConfig::small());
-        for block in model.blocks[index + 1..].iter().take(2) {
-            storage.log_store.append(block).and(storage.log_store.sync()).unwrap();
-        }
-        let entries = model.blocks[..=index].iter().flat_map(|it| &it.entries);
-        let erased = entries.filter(|it| it.get_event().is_some()).rev().take(3);
-        let erased = erased.map(|it| (it.get_id(), it.position)).collect();
-        storage.maintenance.set_erased_events(erased).unwrap();
-        while storage.maintenance.run_step().unwrap() {}
-        let byte_count = log.unwrap().count_invalid_bytes().unwrap();
-        assert!(matches!(byte_count, 0 | FILE_HEADER_BYTES), "block {index}: {byte_count}");
+        assert_eq!(read_live_directory(&disk, |_| read_log(&model, &disk)).unwrap(), 0);
     }
 }

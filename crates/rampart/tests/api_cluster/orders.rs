@@ -526,7 +526,11 @@ async fn a_server_without_peers_serves_no_body_of_an_order_that_it_has_missed() 
 
 #[tokio::test]
 async fn a_server_that_downloads_an_order_sends_its_mirror_no_body_and_that_mirror_serves_none() {
-    let mut cluster = start_cluster(7, 3_600_000);
+    // Without sealed segments, no snapshot shortens the download.
+    let mut cluster = start_cluster_with(|parameters| {
+        let keys = POLICY_ACCOUNTS.map(|it| AccountSigner::for_test_account(it).get_account_key());
+        parameters.erasure_keys = keys.into();
+    });
     let url = start_slow_proxy(&cluster.get_url(0), &Default::default(), 5_000);
     let mut upstream = TestMirror::start(&cluster, &[url]);
     let mut mirror = TestMirror::start(&cluster, std::slice::from_ref(&upstream.url));
