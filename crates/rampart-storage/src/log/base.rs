@@ -156,12 +156,14 @@ impl Log {
             registrations: RegistrationPrefix { row_count, digest },
             ..LogTip::default()
         });
-        write_sealed_file(&*self.disk, BASE_FILE_NAME, &tip.base_size)?;
         self.restart_index(tip.clone(), || {
+            // Pruning writes this file under the same lock.
+            write_sealed_file(&*self.disk, BASE_FILE_NAME, &tip.base_size)?;
             // A lookup compares its range with the first position after it has read the index.
             self.segments.restart_at(tip.base_size + 1);
             self.tree.restart_at(&base.frontier);
             self.day_ends.write().clone_from(&base.day_ends);
+            Ok(())
         })?;
         Ok(tip)
     }

@@ -124,10 +124,10 @@ impl Log {
     pub(super) fn restart_index(
         &self,
         tip: Arc<LogTip>,
-        restart_components: impl FnOnce(),
+        restart_components: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let state = &mut self.flush_queue.state.lock();
-        restart_components();
+        restart_components()?;
         self.flush_queue.pending_tips.lock().clear();
         self.flush_queue.is_manifest_invalid.store(false, Ordering::SeqCst);
         state.compactor.clear_index();

@@ -163,7 +163,11 @@ fn open_log(disk: &Arc<dyn Disk>, options: &LogOptions, manifest: &Manifest) -> 
     let (log_size, stripe_entry_count) = (tip.get_log_size(), parameters.stripe_entry_count);
     let mut positions = manifest.segment_positions.clone();
     // A segment starts after an installed snapshot, and the manifest lists none beyond its tip.
-    if tip.head.is_none() && positions.last() <= Some(&log_size) {
+    // Release 0.4.0 may have moved its records into the previous file, where they stay.
+    if tip.head.is_none()
+        && positions.last() <= Some(&log_size)
+        && crate::segment::has_record_file(&**disk, log_size + 1)?
+    {
         positions.push(log_size + 1);
     }
     let segments =

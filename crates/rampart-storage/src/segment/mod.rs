@@ -77,6 +77,14 @@ pub(crate) fn parse_segment_file_name(name: &str) -> Option<Position> {
     })
 }
 
+/// Returns whether the segment at `first_position` has a file of records that is not empty.
+pub(crate) fn has_record_file(disk: &dyn Disk, first_position: Position) -> io::Result<bool> {
+    match disk.open_file_read_only(&format_file_name(ENTRIES_PREFIX, first_position)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => Ok(result?.get_length()? > 0),
+    }
+}
+
 /// Returns the total length of the files of the segment at `first_position`.
 pub(crate) fn measure_segment_files(disk: &dyn Disk, first_position: Position) -> io::Result<u64> {
     let get_length =
