@@ -112,3 +112,8 @@ Beside the slow hosts without faults, no time goes to held vertices, and rounds 
 | A follower at a crash | It needs the last `gc_depth` rounds before it can vote (V3). That took 2.1 s in the second question, and is unchanged |
 | Floods | Hosts are 70% busy, a split vote on a flooder's slot costs four rounds, and flooders' forwards fill the relays. A flooder that paces its requests looks like an honest server that lacks batches |
 | 1,000 servers | **The hosts lack CPU time:** 1.05 of 6 vCPUs are idle, the consensus thread waits for a core for 26% of the time, and the longest pacing interval is 830 ms. 40 servers are followers, and the slowest fall 30 s behind. `held` is still 1,310 of 3,250 messages a second, although it shares the vertex's write. Nothing here shows what one core for each server would give |
+
+## Fourth question
+
+Since `22f58f03`, a server that is short of CPU time computes the day's chain, a backlog only doubles the round interval, and slow relays keep their forwards. On one machine those changes only gained.
+Do 400 servers still meet 5 s when a third crash beside very slow hosts? And which flood is now the worst attack, given that none has a valid run? The same 200 hosts of 6 vCPUs are the smallest cluster that does not distort attacks.
