@@ -245,6 +245,19 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/OrderProofsReply" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/proofs/handover:
+    get:
+      operationId: getHandoverProof
+      summary: Prove that a transition follows a configuration
+      parameters:
+        - { name: after, in: query, schema: { type: integer, minimum: 0, maximum: 4294967295, default: 0 } }
+      responses:
+        "200":
+          description: The header of the first later transition that changes members or keys
+          headers: *label_headers
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/HandoverProofReply" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/erasures:
     get:
       operationId: getErasures
@@ -674,6 +687,14 @@ components:
       properties:
         configuration_number: { $ref: "#/components/schemas/Count" }
         configurations: { type: array, items: { $ref: "#/components/schemas/Transition" } }
+    HandoverProofReply:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Label" }]
+      required: [next_digest, digests, certificate]
+      properties:
+        next_digest: { $ref: "#/components/schemas/Hex32" }
+        digests: { $ref: "#/components/schemas/ControlDigests" }
+        certificate: { $ref: "#/components/schemas/Certificate" }
     Transition:
       type: object
       required: [change, digests, certificate]

@@ -46,6 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Old copies of disks](old-disks.md)
 - [One failover policy for both clients](client-failover.md)
 - [An independent test of the failover policy](client-failover-test.md)
+- [When a claim of later signers counts](proven-claims.md)
 - [One server's CPU against its roofline](cpu-roofline.md)
 - [One static author rate, and fetches that do not collapse](author-rate.md)
 - [One lagging server beside liars that acknowledge nothing](exposure-stall.md)

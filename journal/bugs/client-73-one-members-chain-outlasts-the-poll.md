@@ -1,4 +1,4 @@
-# client-73: a poll ended before the chain of the only informed server (partly open)
+# client-73: a poll ended before the chain of the only informed server (open beside servers of 0.4.0)
 
 - **Found by:** a model that read the fix of [client-49](client-49-chain-outlasts-the-poll.md).
 - **Symptom:** beside an outdated server that calls itself `current`, one informed member did not prevent a void or retired receipt if its chain took over 3 s, or was refused twice.
@@ -16,5 +16,11 @@
 | Ask for small pages | Rejected. 0.4.0 has no such parameter, and each page costs a round trip |
 | **Wait while verified transitions arrive** | Chosen. A liar could send real changes of parameters one at a time, so the wait also downloads those from `f + 1` other servers. TypeScript counts each verification, because one import of a long chain takes it more than 3 s |
 
-**Open.** A single transition can take over 3 s: 16 kB remain after the round trip on the minimum link. Until its last byte has arrived, a liar can send the same.
-It matters only if at most `f` listed servers are informed. Expected to fail: "one member outdates retired keys although its transition takes longer than a poll timeout".
+## A single transition that takes over 3 s
+
+16 kB remain after the round trip on the minimum link, and until the last byte of a transition has arrived, a liar can send the same.
+The wait now also asks each claimant for the header of that transition, which is small and verifies by itself. [proven-claims.md](../proven-claims.md) has the rule and its options.
+
+- **Tests:** "one member outdates retired keys although its transition takes longer than a poll timeout", which was expected to fail, "a claim needs a new proof after each change of the known signers", and `one_member_outdates_retired_keys_although_its_chain_never_arrives`.
+- **Open:** a server of 0.4.0 sends no header, so it cannot be told from a liar. Expected to fail: "one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout".
+  A header is also ignored if a quorum of the keys that it retires has signed a later epoch, because a resume that has voided it looks the same ([client-39](client-39-stripped-order-and-replayed-change.md)).

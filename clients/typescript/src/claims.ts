@@ -1,29 +1,48 @@
 // The servers that have answered a poll with signers whose chain has yet to arrive. Until it has, the known signers may be retired.
+// A claim counts if `f + 1` servers make one, or if its server proves that the known signers have certified a further transition.
+// That proof is small whatever the size of the transition.
 
 import type { ChainFollower } from "./chain.js";
+import { TRANSITION_HEADER } from "./configuration.js";
+import { getEpoch } from "./continuity.js";
+import { isTransient } from "./errors.js";
 import type { Federation } from "./federation.js";
 import type { Checkpoint } from "./formats.js";
-import { CHAIN_IMPORT_INTERVAL_MS, POLL_TIMEOUT_MS } from "./policy.js";
+import { parseReply } from "./http.js";
+import { CHAIN_IMPORT_INTERVAL_MS, HEDGE_DELAY_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
+import type { ServerList } from "./servers.js";
+import { timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
+
+/** Repeats `request` after each transient error, until `signal` is aborted. It ignores the last error. */
+async function retryRequest(request: () => Promise<void>, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted && (await request().then(() => false, isTransient))) await sleepFor(RETRY_DELAY_MS, signal);
+}
 
 export class SignerClaims {
   /** The unknown `committee_digest` of each server that has not failed to prove it. */
   private readonly claimedDigests = new Map<string, string>();
   private readonly refutedDigests = new Map<string, string>();
-  /** For each server that has named known signers, whether it was `current`. */
-  private readonly otherReplies = new Map<string, boolean>();
+  /** For each server that has named known signers, its unverified `commit_index`. */
+  private readonly otherReplies = new Map<string, number>();
   /** For each server for whose claim a poll has timed out, the progress of the chain at that time. */
   private readonly expiryProgress = new Map<string, string>();
+  /** For each server that has proven a claim, the verified final checkpoint of that transition. */
+  private readonly proofs = new Map<string, Checkpoint>();
+  /** The latest of `proofs` whose transition no server had delivered when its claim expired. */
+  private overdueTransition?: Checkpoint;
 
   constructor(
     private readonly federation: Federation,
+    private readonly servers: ServerList,
     private readonly chainFollower: ChainFollower,
+    private readonly getKnownEpoch: () => number,
   ) {}
 
   /** Records the unverified checkpoint with which a server has answered a poll. */
-  recordReply(url: string, { committee_digest: digest }: Checkpoint, isCurrent: boolean): void {
+  recordReply(url: string, { committee_digest: digest, commit_index: commitIndex }: Checkpoint): void {
     for (const map of [this.claimedDigests, this.otherReplies]) map.delete(url);
-    if (this.federation.hasCommittee(digest)) this.otherReplies.set(url, isCurrent);
+    if (this.federation.hasCommittee(digest)) this.otherReplies.set(url, commitIndex);
     else if (this.refutedDigests.get(url) !== digest) this.claimedDigests.set(url, digest);
   }
 
@@ -47,23 +66,63 @@ export class SignerClaims {
     const urls = [...this.claimedDigests.keys()].filter((url) => this.hasOpenClaim(url));
     if (urls.length === 0) return;
     const [{ chainFollower, federation }, controller] = [this, createSharedController()];
-    // Otherwise a liar could prolong the wait with real changes of parameters, one at a time.
-    for (const [url] of [...this.otherReplies].filter(([, isCurrent]) => isCurrent).slice(0, federation.maxFaultyCount + 1)) {
-      chainFollower.downloadChain(url, federation.configurationNumber, controller.signal).catch(() => undefined);
+    const { signal } = controller;
+    // Otherwise a liar could prolong the wait with real changes of parameters, or withhold a proven one.
+    for (const [url] of [...this.otherReplies].sort((left, right) => right[1] - left[1]).slice(0, federation.maxFaultyCount + 1)) {
+      void retryRequest(() => chainFollower.downloadChain(url, federation.configurationNumber, signal), signal);
     }
-    let [progress, progressTime] = [chainFollower.getProgress(), performance.now()];
+    let [progress, progressTime, queriedDigest] = [chainFollower.getProgress(), performance.now(), ""];
     while (!callerSignal.aborted && urls.some((url) => this.hasOpenClaim(url))) {
       if (progress !== chainFollower.getProgress()) [progress, progressTime] = [chainFollower.getProgress(), performance.now()];
-      if (performance.now() - progressTime >= POLL_TIMEOUT_MS) urls.forEach((url) => this.expiryProgress.set(url, progress));
+      const { committeeDigest } = federation.findConfiguration();
+      // Each committee needs its own proofs, which would slow down a chain that keeps arriving.
+      const isDue = performance.now() - progressTime >= HEDGE_DELAY_MS || (queriedDigest === "" && !this.hasCredibleClaims());
+      if (isDue && queriedDigest !== committeeDigest) {
+        [queriedDigest, progressTime] = [committeeDigest, performance.now()];
+        for (const url of urls) if (this.hasOpenClaim(url)) void retryRequest(() => this.fetchClaimProof(url, signal), signal);
+      }
+      if (performance.now() - progressTime >= POLL_TIMEOUT_MS) urls.forEach((url) => this.expireClaim(url));
       else await sleepFor(CHAIN_IMPORT_INTERVAL_MS, callerSignal);
     }
     controller.abort(null);
   }
 
-  /** Returns whether the claims count: those of `f + 1` servers, or of half of those that have replied if no other is `current`. */
+  /** Records the proof of a server that a transition follows the known chain. Throws if it has none. */
+  private async fetchClaimProof(url: string, signal: AbortSignal): Promise<void> {
+    const { body } = await this.servers.sendRequest(url, `/v1/proofs/handover?after=${this.federation.configurationNumber}`, { signal });
+    const { next_digest, digests, certificate } = parseReply(body);
+    const header = TRANSITION_HEADER.parse({ next_digest, digests, certificate }, "header");
+    await timeSlicer.runSteps(this.federation.verifyHeaderInSteps(header), signal, { isUrgent: true });
+    this.proofs.set(url, header.certificate.checkpoint);
+  }
+
+  private expireClaim(url: string): void {
+    this.expiryProgress.set(url, this.chainFollower.getProgress());
+    const proof = this.proofs.get(url);
+    if (proof && this.lacksTransition(proof) && proof.commit_index > (this.findOverdueTransition()?.commit_index ?? -1)) this.overdueTransition = proof;
+  }
+
+  /** Returns whether the chain lacks the transition with the verified `finalCheckpoint`, and no known resume can have voided it. */
+  private lacksTransition(finalCheckpoint: Checkpoint): boolean {
+    const lastPosition = this.federation.getTransition()?.certificate.checkpoint.log_size ?? 0;
+    return this.federation.hasPresentSigners(finalCheckpoint) && finalCheckpoint.log_size > lastPosition && getEpoch(finalCheckpoint) >= this.getKnownEpoch();
+  }
+
+  /** Returns the final checkpoint of a proven transition that the chain still lacks after a poll. */
+  private findOverdueTransition(): Checkpoint | undefined {
+    if (this.overdueTransition && !this.lacksTransition(this.overdueTransition)) this.overdueTransition = undefined;
+    return this.overdueTransition;
+  }
+
+  /** Downloads an overdue transition from a server whose `checkpoint` follows it. After an error, the caller refuses `checkpoint`. */
+  async downloadOverdueTransition(url: string, checkpoint: Checkpoint, signal: AbortSignal): Promise<void> {
+    if (checkpoint.commit_index < (this.findOverdueTransition()?.commit_index ?? Infinity)) return;
+    await this.chainFollower.downloadChain(url, this.federation.configurationNumber, signal).catch(() => undefined);
+  }
+
+  /** Returns whether the claims count: those of `f + 1` servers, or a proven one whose chain is overdue. */
   hasCredibleClaims(): boolean {
     for (const [url, digest] of this.claimedDigests) if (this.federation.hasCommittee(digest)) this.claimedDigests.delete(url);
-    const claimCount = this.claimedDigests.size;
-    return claimCount > this.federation.maxFaultyCount || (this.otherReplies.size > 0 && claimCount >= this.otherReplies.size && ![...this.otherReplies.values()].includes(true));
+    return this.claimedDigests.size > this.federation.maxFaultyCount || this.findOverdueTransition() !== undefined;
   }
 }

@@ -24,10 +24,14 @@ const CHANGE = defineStruct({
   members: defineList(MEMBER),
   dealings_digest: defineOption(BYTES_32),
 });
-export const TRANSITION = defineStruct({ change: CHANGE, digests: defineStruct({ control_state: BYTES_32, sealed_segment: BYTES_32 }), certificate: CERTIFICATE });
+const DIGESTS = defineStruct({ control_state: BYTES_32, sealed_segment: BYTES_32 });
+export const TRANSITION = defineStruct({ change: CHANGE, digests: DIGESTS, certificate: CERTIFICATE });
+/** A transition with the digest of the next configuration in place of its change. */
+export const TRANSITION_HEADER = defineStruct({ next_digest: BYTES_32, digests: DIGESTS, certificate: CERTIFICATE });
 
 export type Member = ValueOf<typeof MEMBER>;
 export type Transition = ValueOf<typeof TRANSITION>;
+export type TransitionHeader = ValueOf<typeof TRANSITION_HEADER>;
 
 export interface Configuration {
   digest: string;

@@ -88,3 +88,6 @@ export function requireCondition(condition: unknown, reason: VerificationReason,
 }
 
 export const hasReason = (error: unknown, reason: VerificationReason) => error instanceof VerificationError && error.reason === reason;
+
+/** Returns whether the same request may succeed later. */
+export const isTransient = (error: unknown) => !(error instanceof VerificationError || error instanceof SyntaxError || (error instanceof ApiError && error.status === 404));

@@ -2,7 +2,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ByteWriter, computeHash } from "./bytes.js";
 import { defineList, parseObject, rejectFailureReport, TEXT, U8, U64 } from "./codec.js";
-import { applyChange, computeNextDigest, type Configuration, TRANSITION, type Transition } from "./configuration.js";
+import { applyChange, computeNextDigest, type Configuration, TRANSITION, type Transition, type TransitionHeader } from "./configuration.js";
 import { getEpoch, isEpochStart } from "./continuity.js";
 import { requireCondition, VerificationError } from "./errors.js";
 import { type Certificate, CHECKPOINT, type Checkpoint, type Quorum, SERVERS } from "./formats.js";
@@ -98,17 +98,23 @@ export class Federation {
     const { change, digests, certificate } = transition;
     const [{ number }, { checkpoint }, previous] = [change, certificate, this.configurations[change.number - 1]];
     requireCondition(previous, "configuration_number", `configuration ${number} cannot follow configuration ${this.configurationNumber}`);
-    const previousSize = this.transitions[number - 2]?.certificate.checkpoint.log_size ?? 0;
-    requireCondition(checkpoint.log_size > previousSize, "position", `configuration ${number} does not start at a later position than the previous one`);
-    const inputs = computeNextDigest(previous, change) + digests.control_state + digests.sealed_segment;
-    const resumeDigest = computeHash((writer) => writer.writeAscii("rampart/transition/v1").writeHex(inputs));
-    requireCondition(checkpoint.resume_digest === resumeDigest, "resume_digest", `configuration ${number} does not match the resume_digest of its certificate`);
-    yield* this.verifyCertificateInSteps(certificate, previous);
+    yield* this.verifyHeaderInSteps({ next_digest: computeNextDigest(previous, change), digests, certificate }, number);
     const knownCheckpoint = this.transitions[number - 1]?.certificate.checkpoint;
     if (knownCheckpoint && isSameCommit(knownCheckpoint, checkpoint)) return;
     if (knownCheckpoint) throw this.recordConflict(number);
     this.configurations.push(applyChange(previous, change));
     this.transitions.push(transition);
+  }
+
+  /** Throws unless the members of configuration `number - 1`, by default the newest, have certified `header` as their final commit. */
+  *verifyHeaderInSteps(header: TransitionHeader, number = this.configurationNumber + 1): Steps<void> {
+    const [{ next_digest: nextDigest, digests, certificate }, { checkpoint }] = [header, header.certificate];
+    const previousSize = this.transitions[number - 2]?.certificate.checkpoint.log_size ?? 0;
+    requireCondition(checkpoint.log_size > previousSize, "position", `configuration ${number} does not start at a later position than the previous one`);
+    const inputs = nextDigest + digests.control_state + digests.sealed_segment;
+    const resumeDigest = computeHash((writer) => writer.writeAscii("rampart/transition/v1").writeHex(inputs));
+    requireCondition(checkpoint.resume_digest === resumeDigest, "resume_digest", `configuration ${number} does not match the resume_digest of its certificate`);
+    yield* this.verifyCertificateInSteps(certificate, this.configurations[number - 1]);
   }
 
   /** Stops all verification, because a quorum has contradicted the transition to configuration `number`. */

@@ -5,7 +5,7 @@ import { hashBytes } from "./bytes.js";
 import { ChainFollower } from "./chain.js";
 import { SignerClaims } from "./claims.js";
 import { type DeliveredLog, formatCursor, getEpoch, requireEpoch } from "./continuity.js";
-import { ApiError, hasReason, RetiredSignersError, type RollbackError, VerificationError } from "./errors.js";
+import { ApiError, hasReason, isTransient, RetiredSignersError, type RollbackError } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Checkpoint, type Entry, type Receipt } from "./formats.js";
 import { parseReply } from "./http.js";
@@ -23,9 +23,6 @@ const MAX_ORDER_REPLY_BYTES = (MAX_PROVEN_ORDER_COUNT + 1) * (32 << 10);
 const MAX_RETRY_COUNT = 4;
 
 const EMPTY_CHECKPOINT = { commit_index: 0, log_size: 0, log_root: hashBytes(new Uint8Array()) };
-
-/** Returns whether the same request may succeed later. */
-const isTransient = (error: unknown) => !(error instanceof VerificationError || error instanceof SyntaxError || (error instanceof ApiError && error.status === 404));
 
 export const mayHaveMissedResume = (state: string | undefined) => state === "no_quorum" || state === "halted";
 
@@ -54,7 +51,7 @@ export class PositionTracker {
     private readonly servers: ServerList,
   ) {
     this.chainFollower = new ChainFollower(federation, servers);
-    this.signerClaims = new SignerClaims(federation, this.chainFollower);
+    this.signerClaims = new SignerClaims(federation, servers, this.chainFollower, () => this.getKnownEpoch());
   }
 
   /** A transition that has arrived since the verification can show that retired keys have signed it. */
@@ -169,7 +166,7 @@ export class PositionTracker {
   /** Returns a server's unverified certificate, and removes the transitions that it voids. */
   private async fetchServerCheckpoint(url: string, signal: AbortSignal): ReturnType<typeof fetchCheckpoint> {
     const reply = await fetchCheckpoint(this.servers, url, signal);
-    this.signerClaims.recordReply(url, reply.certificate.checkpoint, reply.isCurrent);
+    this.signerClaims.recordReply(url, reply.certificate.checkpoint);
     await this.chainFollower.recordServerCertificate(url, reply.certificate);
     return reply;
   }
@@ -190,6 +187,7 @@ export class PositionTracker {
     const check = this.checkCommittee(url, reply.certificate, signal);
     if (isFirstDownload) this.chainDownload = check.catch(() => undefined).finally(() => (this.chainDownload = undefined));
     await check;
+    await this.signerClaims.downloadOverdueTransition(url, reply.certificate.checkpoint, signal);
     this.pendingCertificates.delete(url);
     return reply;
   }

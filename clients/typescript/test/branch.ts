@@ -75,6 +75,14 @@ export class Branch {
     return { configuration_number: this.transitions.length, configurations: this.transitions };
   }
 
+  /** Returns the header of the first transition after configuration `after` that changes keys, or with `isHandover` false, that keeps them. */
+  findHeader(after: number, isHandover = true) {
+    const transition = this.transitions.slice(after).find(({ change }) => (change.dealings_digest !== null) === isHandover);
+    if (!transition) return undefined;
+    const changes = this.transitions.slice(0, transition.change.number).map(({ change }) => change);
+    return { next_digest: changes.reduce(applyChange, createFederation().findConfiguration()).digest, digests: transition.digests, certificate: transition.certificate };
+  }
+
   getCertificate(): Certificate {
     return (this.certificate ??= this.signCheckpoint(ZERO_HASH));
   }
@@ -115,6 +123,8 @@ export class Branch {
     const { pathname: path, searchParams: query } = new URL(request.url!, "http://127.0.0.1");
     if (path === "/v1/checkpoint") return sendJson(response, 200, { certificate: this.getCertificate() });
     if (path === "/v1/configurations") return sendJson(response, 200, { ...this.getChain(), configurations: this.transitions.slice(Number(query.get("after"))) });
+    const header = path === "/v1/proofs/handover" && this.findHeader(Number(query.get("after")));
+    if (header) return sendJson(response, 200, header);
     if (path === "/v1/proofs/inclusion") return sendJson(response, 200, this.buildReceipt(Number(query.get("position"))));
     if (path === "/v1/entries") return response.setHeader("Rampart-State", "current").end(this.buildPage(query, asksForPositions(request)));
     const isSubmission = request.method === "POST";
@@ -148,6 +158,11 @@ export const founders = new Branch().addPosts("kept", 3);
 /** Returns a server that replies after `delayMs` from `branch`, or from its present value if that is a function. */
 export function serveBranch(branch: Branch | (() => Branch), delayMs = 0): RequestListener {
   return (request, response) => void setTimeout(() => void (branch instanceof Branch ? branch : branch()).serveRequest(request, response).catch(() => response.destroy()), delayMs);
+}
+
+/** Returns `listener` without `GET /v1/proofs/handover`, which release 0.4.0 lacks. */
+export function withholdProof(listener: RequestListener): RequestListener {
+  return (request, response) => (request.url!.includes("handover") ? sendJson(response, 404, { code: "not_found" }) : listener(request, response));
 }
 
 /** Returns a client that knows only the genesis. */

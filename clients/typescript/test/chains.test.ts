@@ -5,7 +5,7 @@ import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, type Entry, type SignedEvent, verifyPage, verifyReceipt } from "../src/index.js";
-import { type Branch, connectClient, createFederation, founders, serveBranch } from "./branch.js";
+import { type Branch, connectClient, createFederation, founders, serveBranch, withholdProof } from "./branch.js";
 import { sendJson } from "./mock-servers.js";
 import { TEST_OPTIONS } from "./support.js";
 
@@ -104,13 +104,13 @@ test("no receipt counts while the chain of the polled members has yet to arrive"
     request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
   const delayChain: RequestListener = (request, response) => request.url!.includes("configurations") || serveBranch(members)(request, response);
   const checkClient = async (listener: RequestListener) => {
-    const client = await connectClient(context, [serveBranch(voided), listener, listener]);
+    const client = await connectClient(context, [serveBranch(voided), withholdProof(listener), withholdProof(listener)]);
     assert.equal((await client.submitEvent(voided.entries[3]!.event as SignedEvent, { timeoutMs: listener === delayChain ? 10_000 : 4500 })).outcome, "unknown");
   };
   await Promise.all([refuseChain, delayChain].map(checkClient));
-  // One server's claim does not outweigh a `current` server, even if that is polled last.
+  // One server's unproven claim does not outweigh a `current` server, even if that is polled last.
   const serveLateCheckpoint: RequestListener = (request, response) => serveBranch(voided, request.url === "/v1/checkpoint" ? 400 : 200)(request, response);
-  assert.ok(await (await connectClient(context, [serveLateCheckpoint, refuseChain])).fetchEvent(voided.entries[3]!.id));
+  assert.ok(await (await connectClient(context, [serveLateCheckpoint, withholdProof(refuseChain)])).fetchEvent(voided.entries[3]!.id));
 });
 
 test("a poll over a slow link downloads the chain from fewer than all servers", TEST_OPTIONS, async (context) => {

@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ElementScanner } from "../src/chain.js";
 import type { SignedEvent } from "../src/index.js";
-import { type Branch, connectClient, founders, serveBranch } from "./branch.js";
+import { MAX_POLL_AGE_MS } from "../src/policy.js";
+import { type Branch, connectClient, founders, serveBranch, withholdProof } from "./branch.js";
 import { sendJson } from "./mock-servers.js";
 import { TEST_OPTIONS } from "./support.js";
 
@@ -31,7 +32,7 @@ function serveSlowChain(branch: Branch, isComplete: boolean, intervalMs = 600): 
 test("the slow chain of one member outdates retired keys and a void epoch", TEST_OPTIONS, async (context) => {
   for (const start of [founders, founders.startEpoch(1)]) {
     const members = addEmptyChanges(start, 11).activateChange(ALL_SIGNERS).addPosts("new", 1);
-    const connect = () => connectClient(context, [serveBranch(outdated), serveBranch(outdated), serveSlowChain(members, true)]);
+    const connect = () => connectClient(context, [serveBranch(outdated), serveBranch(outdated), withholdProof(serveSlowChain(members, true))]);
     const [receipt, position, { outcome }] = await Promise.all([
       (await connect()).fetchEvent(outdatedEntry.id).catch(() => undefined),
       (await connect()).fetchPosition(),
@@ -46,21 +47,21 @@ test("a poll repeats the refused request for the chain of one member", TEST_OPTI
   let requestCount = 0;
   const refuseTwice: RequestListener = (request, response) =>
     request.url!.includes("configurations") && requestCount++ < 2 ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
-  const client = await connectClient(context, [serveBranch(outdated), refuseTwice]);
+  const client = await connectClient(context, [serveBranch(outdated), withholdProof(refuseTwice)]);
   assert.equal(await client.fetchEvent(outdatedEntry.id).catch(() => undefined), undefined);
 });
 
 test("a polled epoch counts once the chain of any server verifies it", TEST_OPTIONS, async (context) => {
   const common = founders.activateChange([0]);
   const voided = common.addPosts("void", 1);
-  const client = await connectClient(context, [serveBranch(voided, 300), serveSlowChain(common.startEpoch(1).addPosts("new", 1), false)]);
+  const client = await connectClient(context, [serveBranch(voided, 300), withholdProof(serveSlowChain(common.startEpoch(1).addPosts("new", 1), false))]);
   // This timeout ends the wait for the poll before the member's request.
   assert.equal((await client.submitEvent(voided.entries[4]!.event as SignedEvent, { timeoutMs: 4500 })).outcome, "unknown");
 });
 
 test("a false claim of later signers expires, and real changes do not prolong it", TEST_OPTIONS, async (context) => {
   const branch = addEmptyChanges(founders, 20).addPosts("saved", 1);
-  const client = await connectClient(context, [serveBranch(branch), serveSlowChain(branch.activateChange([0]).addPosts("", 1), false, 2000)]);
+  const client = await connectClient(context, [serveBranch(branch), withholdProof(serveSlowChain(branch.activateChange([0]).addPosts("", 1), false, 2000))]);
   // The liar's transitions take 40 s.
   assert.ok(await Promise.race([client.fetchEvent(branch.entries.at(-1)!.id), sleep(30_000, undefined, { ref: false })]));
 });
@@ -89,10 +90,57 @@ test("the elements of an arriving reply are found wherever its chunks end", () =
   }
 });
 
+/** Returns a server in the state `no_quorum` whose last entry is the answer to every lookup. */
+function serveWithoutQuorum(branch: Branch): RequestListener {
+  return (request, response) => {
+    if (request.url!.includes("configurations")) return serveBranch(branch)(request, response);
+    sendJson(response, 200, request.url === "/v1/checkpoint" ? { certificate: branch.getCertificate() } : { receipt: branch.buildReceipt(branch.entries.length) }, "no_quorum");
+  };
+}
+
+/** Returns a server that names unknown signers, offers `header` as its proof, and refuses all other requests. */
+function claimLaterSigners(header?: object): RequestListener {
+  const certificate = founders.getCertificate();
+  const falseCertificate = { ...certificate, checkpoint: { ...certificate.checkpoint, committee_digest: "00".repeat(32) } };
+  return ({ url }, response) => {
+    const json = url === "/v1/checkpoint" ? { certificate: falseCertificate } : url!.includes("handover") && header;
+    return json ? sendJson(response, 200, json) : response.writeHead(503).end();
+  };
+}
+
+/** Returns whether a new client accepts the receipt of the last entry of `branch`. */
+async function acceptsLastEntry(context: TestContext, branch: Branch, listeners: RequestListener[]): Promise<boolean> {
+  return (await connectClient(context, listeners)).fetchEvent(branch.entries.at(-1)!.id).then(Boolean, () => false);
+}
+
 test("one member outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {
-  const client = await connectClient(context, [serveBranch(outdated), serveSlowChain(founders.activateChange(ALL_SIGNERS).addPosts("new", 1), false)]);
-  const receipt = await client.fetchEvent(outdatedEntry.id);
-  assert.throws(() => assert.equal(receipt, undefined, "known issue client-73: a liar sends the same bytes"), /known issue client-73/);
+  const checkClient = async (common: Branch, serveOutdated: (branch: Branch) => RequestListener) => {
+    const [retired, members] = [common.addPosts("retired", 1), common.activateChange([]).activateChange(ALL_SIGNERS).addPosts("new", 1)];
+    assert.equal(await acceptsLastEntry(context, retired, [serveOutdated(retired), serveSlowChain(members, false, 100)]), false);
+  };
+  await Promise.all([checkClient(founders, serveBranch), checkClient(founders.activateChange([3]), serveWithoutQuorum)]);
+});
+
+test("a claim needs a new proof after each change of the known signers", TEST_OPTIONS, async (context) => {
+  const common = founders.activateChange([3]);
+  const [retired, members] = [common.addPosts("retired", 1), common.activateChange(ALL_SIGNERS).addPosts("new", 1)];
+  let hasSentProof = false;
+  // The first transition arrives only after its proof, and the second one never does.
+  const serveRetired: RequestListener = (request, response) =>
+    request.url!.includes("configurations") && !hasSentProof ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(retired)(request, response);
+  const serveMembers: RequestListener = (request, response) => {
+    if (request.url!.includes("handover")) setTimeout(() => (hasSentProof = true), 200);
+    return request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
+  };
+  const client = await connectClient(context, [serveRetired, serveMembers]);
+  await client.fetchEvent(retired.entries.at(-1)!.id).catch(() => undefined);
+  await assert.rejects(client.fetchEvent(retired.entries.at(-1)!.id));
+});
+
+test("one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {
+  const member = withholdProof(serveSlowChain(founders.activateChange(ALL_SIGNERS).addPosts("new", 1), false));
+  const isAccepted = await acceptsLastEntry(context, outdated, [serveBranch(outdated), member]);
+  assert.throws(() => assert.ok(!isAccepted, "known issue client-73: a liar sends the same bytes"), /known issue client-73/);
 });
 
 test("a client refuses the receipt of retired keys without an informed server or a stored chain", TEST_OPTIONS, async (context) => {
@@ -101,16 +149,22 @@ test("a client refuses the receipt of retired keys without an informed server or
 });
 
 test("an unproven claim of later signers does not block a lookup on an honest server that is not current", TEST_OPTIONS, async (context) => {
-  const receipt = founders.buildReceipt(1);
-  const certificate = founders.getCertificate();
-  const falseCertificate = { ...certificate, checkpoint: { ...certificate.checkpoint, committee_digest: "00".repeat(32) } };
-  const serveWithoutQuorum: RequestListener = ({ url }, response) =>
-    sendJson(response, 200, url === "/v1/checkpoint" ? { certificate } : url!.includes("configurations") ? founders.getChain() : { receipt }, "no_quorum");
-  const refuseRequest: RequestListener = (_, response) => response.writeHead(503).end();
-  const claimLaterSigners: RequestListener = (request, response) =>
-    request.url === "/v1/checkpoint" ? sendJson(response, 200, { certificate: falseCertificate }) : refuseRequest(request, response);
-  const fetchReceipt = async (liar: RequestListener) => (await connectClient(context, [serveWithoutQuorum, liar])).fetchEvent(receipt.entry.id);
-  assert.equal((await fetchReceipt(refuseRequest))?.entry.position, 1);
-  const result = await fetchReceipt(claimLaterSigners).then((fetched) => fetched?.entry.position, String);
-  assert.throws(() => assert.equal(result, 1, "known issue fix-114: an honest member with a late chain sends the same replies"), /known issue fix-114/);
+  const [changed, resumed] = [founders.activateChange([]).addPosts("saved", 1), founders.startEpoch(1).addPosts("saved", 1)];
+  const voidHeader = founders.activateChange([0]).findHeader(0)!;
+  const cases = [[founders], [founders, { ...voidHeader, next_digest: "00".repeat(32) }], [resumed, voidHeader], [changed, changed.findHeader(0, false)]] as const;
+  const results = cases.map(([branch, header]) => acceptsLastEntry(context, branch, [serveWithoutQuorum(branch), claimLaterSigners(header)]));
+  assert.deepEqual(await Promise.all(results), [true, true, true, true]);
+});
+
+test("a proven change of parameters blocks a client only until a server delivers it", TEST_OPTIONS, async (context) => {
+  const changed = founders.activateChange([]).addPosts("saved", 1);
+  let branch = founders;
+  const client = await connectClient(context, [(request, response) => serveWithoutQuorum(branch)(request, response), claimLaterSigners(changed.findHeader(0, false))]);
+  const isAccepted = await client.fetchEvent(founders.entries.at(-1)!.id).then(Boolean, () => false);
+  assert.throws(() => assert.ok(isAccepted, "known issue fix-114: the header of a change of keys has the same fields"), /known issue fix-114/);
+  branch = changed;
+  // A refused lookup does not wait for its poll, which downloads the change.
+  const fetchPosition = () => client.fetchEvent(changed.entries.at(-1)!.id).then((receipt) => receipt?.entry.position, () => undefined);
+  for (let attempt = 0; attempt < 40 && client.federation.configurationNumber === 0; attempt++) await sleep(MAX_POLL_AGE_MS, await fetchPosition());
+  assert.equal(await fetchPosition(), changed.entries.length);
 });

@@ -283,7 +283,7 @@ impl FederationClient {
         }
         let (epoch, certificates) = (self.get_known_epoch(), self.lock_server_certificates());
         let chain = self.get_verifier().get_chain();
-        let lacks_chain = self.lock_signer_claims().has_credible_claims(&chain);
+        let lacks_chain = self.lock_signer_claims().has_credible_claims(&chain, epoch);
         let is_outdated = |certificate: &CommitCertificate| {
             let checkpoint = &certificate.checkpoint;
             checkpoint.commit_index.get_epoch() < epoch || !chain.is_current_checkpoint(checkpoint)
@@ -351,7 +351,7 @@ fn parse_prefix(body: &[u8], offset: &mut usize) -> Vec<Transition> {
 }
 
 /// Returns whether the same request may succeed later.
-fn is_transient(error: &ClientError) -> bool {
+pub(crate) fn is_transient(error: &ClientError) -> bool {
     !matches!(error.get_cause(), Some(ErrorCause::InvalidReply(_)))
         && error.get_code() != Some(ErrorCode::NotFound)
 }

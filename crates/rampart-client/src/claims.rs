@@ -1,13 +1,19 @@
 //! The servers that have answered a poll with signers whose chain has yet to arrive. Until it has,
 //! the known signers may be retired.
+//!
+//! A claim counts if `f + 1` servers make one, or if its server proves that the known signers have
+//! certified a further transition. That proof is small whatever the size of the transition.
 
-use crate::FederationClient;
-use crate::policy::CHAIN_IMPORT_INTERVAL;
+use crate::chain::is_transient;
+use crate::policy::{CHAIN_IMPORT_INTERVAL, HEDGE_DELAY};
+use crate::{ClientError, FederationClient};
 use futures::future::{join, join_all, pending, select};
-use rampart_types::{ConfigurationChain, ConfigurationNumber, Digest};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rampart_types::api::Labelled;
+use rampart_types::{Checkpoint, ConfigurationChain, ConfigurationNumber, Digest, Epoch};
 use std::collections::{BTreeSet, HashMap};
 use std::{pin::pin, sync::MutexGuard};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Servers are identified by their indexes in the client's list.
 #[derive(Default)]
@@ -17,8 +23,12 @@ pub(crate) struct SignerClaims {
     refuted_digests: HashMap<usize, Digest>,
     /// The servers for whose claims a poll has timed out since the last change of the chain.
     expired_indexes: BTreeSet<usize>,
-    /// For each server that has named known signers, whether it was `current`.
-    other_replies: HashMap<usize, bool>,
+    /// For each server that has named known signers, its unverified checkpoint.
+    other_replies: HashMap<usize, Checkpoint>,
+    /// For each server that has proven a claim, the verified final checkpoint of that transition.
+    proofs: HashMap<usize, Checkpoint>,
+    /// The latest of `proofs` whose transition no server had delivered when its claim expired.
+    overdue_transition: Option<Checkpoint>,
     /// The last configuration that `claimed_digests` was compared with.
     checked_number: ConfigurationNumber,
 }
@@ -29,20 +39,33 @@ fn has_committee(chain: &ConfigurationChain, digest: &Digest) -> bool {
         || transitions.any(|it| it.certificate.checkpoint.committee_digest == *digest)
 }
 
+/// Returns whether `chain` lacks the transition with the verified `final_checkpoint`, and no resume
+/// up to `known_epoch` can have voided it.
+fn lacks_transition(
+    chain: &ConfigurationChain,
+    known_epoch: Epoch,
+    final_checkpoint: &Checkpoint,
+) -> bool {
+    let latest = chain.get_latest_configuration();
+    final_checkpoint.committee_digest == latest.committee_digest
+        && chain.find_configuration_number(final_checkpoint.log_size) == latest.number
+        && final_checkpoint.commit_index.get_epoch() >= known_epoch
+}
+
 impl SignerClaims {
-    /// Records the unverified `committee_digest` with which a server has answered a poll. Returns
+    /// Records the unverified `checkpoint` with which a server has answered a poll. Returns
     /// whether that is a claim of unknown signers.
     pub fn record_reply(
         &mut self,
         chain: &ConfigurationChain,
         server_index: usize,
-        digest: Digest,
-        is_current: bool,
+        checkpoint: Checkpoint,
     ) -> bool {
+        let digest = checkpoint.committee_digest;
         self.claimed_digests.remove(&server_index);
         self.other_replies.remove(&server_index);
         if has_committee(chain, &digest) {
-            self.other_replies.insert(server_index, is_current);
+            self.other_replies.insert(server_index, checkpoint);
         } else if self.refuted_digests.get(&server_index) != Some(&digest) {
             self.claimed_digests.insert(server_index, digest);
         }
@@ -55,14 +78,35 @@ impl SignerClaims {
         self.claimed_digests.remove(&server_index);
     }
 
-    /// Returns whether the claims count: those of `f + 1` servers, or of half of those that have
-    /// replied if no other is `current`.
-    pub fn has_credible_claims(&mut self, chain: &ConfigurationChain) -> bool {
+    /// Returns whether the claims count: those of `f + 1` servers, or a proven one whose chain is overdue.
+    pub fn has_credible_claims(&mut self, chain: &ConfigurationChain, known_epoch: Epoch) -> bool {
         self.remove_proven_claims(chain);
-        let claim_count = self.claimed_digests.len();
-        claim_count > chain.get_latest_configuration().get_committee().get_max_faulty()
-            || (1..=claim_count).contains(&self.other_replies.len())
-                && !self.other_replies.values().any(|is_current| *is_current)
+        self.claimed_digests.len()
+            > chain.get_latest_configuration().get_committee().get_max_faulty()
+            || self.find_overdue_transition(chain, known_epoch).is_some()
+    }
+
+    /// Returns the final checkpoint of a proven transition that `chain` still lacks after a poll.
+    fn find_overdue_transition(
+        &mut self,
+        chain: &ConfigurationChain,
+        known_epoch: Epoch,
+    ) -> Option<Checkpoint> {
+        self.overdue_transition.take_if(|it| !lacks_transition(chain, known_epoch, it));
+        self.overdue_transition
+    }
+
+    fn expire_claims(
+        &mut self,
+        chain: &ConfigurationChain,
+        known_epoch: Epoch,
+        indexes: &BTreeSet<usize>,
+    ) {
+        self.expired_indexes.extend(indexes);
+        let proofs = indexes.iter().filter_map(|it| self.proofs.get(it).copied());
+        self.overdue_transition = (proofs.chain(self.overdue_transition))
+            .filter(|it| lacks_transition(chain, known_epoch, it))
+            .max_by_key(|it| it.commit_index);
     }
 
     fn remove_proven_claims(&mut self, chain: &ConfigurationChain) {
@@ -87,32 +131,92 @@ impl FederationClient {
         indexes.filter(|index| !claims.expired_indexes.contains(index)).collect()
     }
 
+    pub(crate) fn has_credible_claims(&self) -> bool {
+        let (epoch, chain) = (self.get_known_epoch(), self.get_verifier().get_chain());
+        self.lock_signer_claims().has_credible_claims(&chain, epoch)
+    }
+
     /// Waits for the chains of the open claims, because one honest server may be the only informed one.
-    /// The claims expire after a poll timeout without a new verified transition, which no liar can forge.
     pub(crate) async fn wait_for_claims(&self) {
         let indexes = self.list_open_claims();
         if indexes.is_empty() || self.servers.len() == 1 {
             return;
         }
-        let first_number = self.get_configuration_number();
-        let wait_for_chain = async {
-            let (mut known_number, mut progress_time) = (first_number, Instant::now());
-            while !self.list_open_claims().is_disjoint(&indexes) {
-                let number = self.get_configuration_number();
-                if std::mem::replace(&mut known_number, number) != number {
-                    progress_time = Instant::now();
-                } else if progress_time.elapsed() >= self.get_poll_timeout() {
-                    return self.lock_signer_claims().expired_indexes.extend(&indexes);
-                }
-                sleep(CHAIN_IMPORT_INTERVAL).await;
-            }
+        // Otherwise a liar could prolong the wait with real changes of parameters, or withhold a proven one.
+        let mut other_replies = Vec::from_iter(self.lock_signer_claims().other_replies.clone());
+        other_replies.sort_by_key(|it| it.1.commit_index);
+        let download_chain = |index: usize| {
+            self.retry_request(move || {
+                self.download_chain(&self.servers[index], self.get_configuration_number())
+            })
         };
-        // Otherwise a liar could prolong the wait with real changes of parameters, one at a time.
-        let (server_count, other_replies) =
-            (self.get_weak_quorum(), self.lock_signer_claims().other_replies.clone());
-        let other_indexes = other_replies.into_iter().filter(|it| it.1).take(server_count);
-        let downloads =
-            other_indexes.map(|(index, _)| self.download_chain(&self.servers[index], first_number));
-        select(pin!(wait_for_chain), pin!(join(join_all(downloads), pending::<()>()))).await;
+        let sources = other_replies.iter().rev().take(self.get_weak_quorum());
+        let downloads = join(join_all(sources.map(|it| download_chain(it.0))), pending::<()>());
+        select(pin!(self.wait_for_chain(&indexes)), pin!(downloads)).await;
+    }
+
+    /// Asks the servers at `indexes` to prove their claims, until these are closed. They expire after
+    /// a poll timeout without a new verified transition, which no liar can forge.
+    async fn wait_for_chain(&self, indexes: &BTreeSet<usize>) {
+        let (mut known_number, mut progress_time) =
+            (self.get_configuration_number(), Instant::now());
+        let (mut requests, mut queried_digest) = (FuturesUnordered::new(), None);
+        while !self.list_open_claims().is_disjoint(indexes) {
+            let number = self.get_configuration_number();
+            if std::mem::replace(&mut known_number, number) != number {
+                progress_time = Instant::now();
+            }
+            let digest =
+                self.get_verifier().get_chain().get_latest_configuration().committee_digest;
+            // Each committee needs its own proofs, which would slow down a chain that keeps arriving.
+            let is_due = progress_time.elapsed() >= HEDGE_DELAY.min(self.get_poll_timeout())
+                || queried_digest.is_none() && !self.has_credible_claims();
+            if is_due && queried_digest.replace(digest) != Some(digest) {
+                progress_time = Instant::now();
+                let open_indexes = &self.list_open_claims() & indexes;
+                requests = open_indexes.into_iter().map(|it| self.fetch_claim_proof(it)).collect();
+            } else if progress_time.elapsed() >= self.get_poll_timeout() {
+                let (epoch, chain) = (self.get_known_epoch(), self.get_verifier().get_chain());
+                return self.lock_signer_claims().expire_claims(&chain, epoch, indexes);
+            }
+            let run_requests = join(requests.by_ref().count(), pending::<()>());
+            let _ = timeout(CHAIN_IMPORT_INTERVAL, run_requests).await;
+        }
+    }
+
+    /// Records the proof of the server at `index` that a transition follows the known chain, if it has one.
+    async fn fetch_claim_proof(&self, index: usize) {
+        let request = || self.servers[index].get_handover_proof(self.get_configuration_number());
+        if let Some(Labelled { body: header, .. }) = self.retry_request(request).await
+            && self.get_verifier().get_chain().verify_next_header(&header).is_ok()
+        {
+            self.lock_signer_claims().proofs.insert(index, header.certificate.checkpoint);
+        }
+    }
+
+    /// Repeats `request` after each transient error. Returns `None` after any other.
+    async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Option<T> {
+        loop {
+            match request().await {
+                Err(error) if is_transient(&error) => sleep(self.retry_config.retry_delay).await,
+                result => return result.ok(),
+            }
+        }
+    }
+
+    /// Downloads an overdue transition from the server at `index`, if its `checkpoint` follows that.
+    pub(crate) async fn download_overdue_transition(&self, index: usize, checkpoint: &Checkpoint) {
+        let overdue = {
+            let (epoch, chain) = (self.get_known_epoch(), self.get_verifier().get_chain());
+            self.lock_signer_claims().find_overdue_transition(&chain, epoch)
+        };
+        if overdue.is_some_and(|it| it.commit_index <= checkpoint.commit_index) {
+            // After an error, the caller refuses `checkpoint`.
+            let _ =
+                self.download_chain(&self.servers[index], self.get_configuration_number()).await;
+        }
     }
 }

@@ -2,8 +2,8 @@
 
 use crate::transport::{MAX_REPLY_BYTES, parse_json, read_body};
 use crate::{ClientError, ServerClient};
-use rampart_types::ConfigurationNumber;
 use rampart_types::api::{ConfigurationsReply, Labelled, MembersReply, ProposalsReply};
+use rampart_types::{ConfigurationNumber, TransitionHeader};
 use std::time::Duration;
 
 impl ServerClient {
@@ -26,6 +26,14 @@ impl ServerClient {
         let handle_chunk = |body: &[u8], _| handle_prefix(body);
         let body = read_body(response, MAX_REPLY_BYTES, self.reply_timeout, handle_chunk).await;
         Ok(Labelled { label, body: self.attribute_error(body.and_then(|it| parse_json(&it)))? })
+    }
+
+    /// Returns the unverified header of the first change of members or keys after number `after`.
+    pub async fn get_handover_proof(
+        &self,
+        after: ConfigurationNumber,
+    ) -> Result<Labelled<TransitionHeader>, ClientError> {
+        self.get_json(&format!("/v1/proofs/handover?after={after}")).await
     }
 
     /// Returns the members and parameters of the server's active configuration.

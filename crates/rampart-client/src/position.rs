@@ -331,10 +331,11 @@ impl FederationClient {
         if !has_present_signers(checkpoint) && checkpoint.log_root != known.log_root {
             return Err(ErrorCause::RetiredSigners);
         }
-        if self.lock_signer_claims().has_credible_claims(&chain) {
+        let known_epoch = known.commit_index.get_epoch();
+        if self.lock_signer_claims().has_credible_claims(&chain, known_epoch) {
             return Err(ErrorCause::UnverifiedSigners);
         }
-        check_epoch(checkpoint, known.commit_index.get_epoch())
+        check_epoch(checkpoint, known_epoch)
     }
 
     pub(crate) fn get_known_epoch(&self) -> Epoch {
@@ -403,18 +404,16 @@ impl FederationClient {
             },
             Ok(reply) => reply,
         };
-        let digest = reply.body.checkpoint.committee_digest;
-        let chain_wait = {
-            let (chain, mut claims) = (self.get_verifier().get_chain(), self.lock_signer_claims());
-            let is_current = reply.label.state == ServerState::Current;
-            // Without credible claims, a wait could let the poll confirm retired signers.
-            claims.record_reply(&chain, index, digest, is_current).then(|| {
-                match claims.has_credible_claims(&chain) {
-                    true => CHAIN_WAIT_FACTOR * start_time.elapsed(),
-                    false => Duration::ZERO,
-                }
-            })
+        let checkpoint = reply.body.checkpoint;
+        let is_claim = {
+            let chain = self.get_verifier().get_chain();
+            self.lock_signer_claims().record_reply(&chain, index, checkpoint)
         };
+        // Without credible claims, a wait could let the poll confirm retired signers.
+        let chain_wait = is_claim.then(|| match self.has_credible_claims() {
+            true => CHAIN_WAIT_FACTOR * start_time.elapsed(),
+            false => Duration::ZERO,
+        });
         self.record_server_certificate(server, &reply.body);
         // All servers of a poll would send the same chain, so one download goes first.
         let download_guard = match chain_wait {
@@ -426,13 +425,13 @@ impl FederationClient {
         drop(download_guard);
         if let Err(error) = result {
             if matches!(error.get_cause(), Some(ErrorCause::InvalidProof(_))) {
-                self.lock_signer_claims().refute_claim(index, digest);
+                self.lock_signer_claims().refute_claim(index, checkpoint.committee_digest);
             }
             // The usual cause is a server of another federation, which its status reveals.
             self.fetch_server_status(index).await?;
             return Err(error);
         }
-        let checkpoint = reply.body.checkpoint;
+        self.download_overdue_transition(index, &checkpoint).await;
         server.attribute_error(self.record_checkpoint(&checkpoint))?;
         Ok(CheckpointReply {
             server_index: index,

@@ -331,7 +331,7 @@ impl ServerClient {
         Ok(Labelled { label, body: self.attribute_error(parse_json(&bytes))? })
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Reply<T> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Reply<T> {
         self.get_limited_json(path, MAX_SMALL_REPLY_BYTES).await
     }
 

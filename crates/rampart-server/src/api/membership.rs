@@ -1,4 +1,4 @@
-//! `GET /v1/configurations`, `/v1/members` and `/v1/proposals`.
+//! `GET /v1/configurations`, `/v1/proofs/handover`, `/v1/members` and `/v1/proposals`.
 
 use super::reply::ApiResult;
 use super::request::Request;
@@ -11,7 +11,10 @@ use rampart_types::api::{
     ProposalsReply, RequestStatus, StageName,
 };
 use rampart_types::crypto::ceremony::{Descriptor, Signed};
-use rampart_types::{Action, ConfigurationNumber, EventId, MemberId, ServerSet, encode};
+use rampart_types::{
+    Action, ConfigurationNumber, Digest, EventId, MemberId, ServerSet, Transition,
+    TransitionHeader, encode,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -49,6 +52,30 @@ pub(super) async fn get_configurations(api: &Arc<Api>, request: &Request) -> Api
         Ok(snapshot.build_json(&reply))
     };
     api.read_log(&request.lease, read_page).await
+}
+
+/// Replies with the header of the first transition after configuration `after` that changes members or keys.
+pub(super) async fn get_handover_proof(api: &Arc<Api>, request: &Request) -> ApiResult {
+    let ChainParameters { after } = request.head.parse_query()?;
+    let snapshot = Snapshot::capture(&api.handle);
+    let (state, genesis_digest) =
+        (snapshot.get_control_state()?, Digest(api.handle.get_federation().id.0));
+    let read_header = move |log: &LogReader| {
+        let changes = state.get_activated_changes();
+        let handover =
+            changes.iter().skip(after.0 as usize).find(|it| it.change.dealings_digest.is_some());
+        let transition = handover.map(|it| log.read_transition(it)).transpose()?.flatten();
+        let Some(Transition { change, digests, certificate }) = transition else {
+            let message = format!(
+                "this server has no certified change of members or keys after configuration {after}"
+            );
+            return Ok(snapshot.build_not_found(message));
+        };
+        let next_digest = (changes.iter().take(change.number.0 as usize))
+            .fold(genesis_digest, |digest, it| it.change.compute_digest(&digest));
+        Ok(snapshot.build_json(TransitionHeader { next_digest, digests, certificate }))
+    };
+    api.read_log(&request.lease, read_header).await
 }
 
 pub(super) async fn get_members(api: &Arc<Api>, request: &Request) -> ApiResult {

@@ -35,7 +35,8 @@ impl Transition {
 }
 
 /// A [`Transition`] with a digest in place of its change. It is small, and verifies by itself.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// Its JSON is the reply of `GET /v1/proofs/handover`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct TransitionHeader {
     /// The digest of the configuration that results from the change.
     pub next_digest: Digest,

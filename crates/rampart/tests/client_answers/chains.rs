@@ -1,6 +1,6 @@
 //! Retired keys, and rollbacks across changes of members.
 
-use crate::log_server::{Branch, LogServer, build_error};
+use crate::log_server::{Branch, LogServer, build_error, withhold_proof};
 use crate::mock_server::{build_reply, start_frozen_server, start_mock_server};
 use rampart_client::{ClientError, FederationClient, Feed, SubmitOutcome};
 use rampart_types::api::{ErrorCode, ReceiptVerifier};
@@ -175,13 +175,13 @@ async fn no_receipt_counts_while_the_chain_of_the_polled_members_has_yet_to_arri
         LogServer::start_with(&members, |branch, request| {
             match request.contains("configurations") {
                 true => build_error(ErrorCode::Overloaded, 1),
-                false => branch.build_reply(request, None),
+                false => branch.build_reply(&withhold_proof(request), None),
             }
         })
     });
     let outdated = LogServer::start(&void, 0, Some(&void.get_last_event()));
     assert_not_saved(&void.connect(&[&outdated, &first, &second]), &void).await;
-    // One server's claim does not outweigh a `current` server, even if that is polled last.
+    // One server's unproven claim does not outweigh a `current` server, even if that is polled last.
     let outdated = LogServer::start_with(&void, |branch, request| {
         let delay_ms = if request.contains("checkpoint") { 400 } else { 200 };
         std::thread::sleep(Duration::from_millis(delay_ms));

@@ -83,6 +83,15 @@ impl Branch {
         ConfigurationsReply { configuration_number, configurations: self.transitions.clone() }
     }
 
+    pub fn build_header(&self, transition: &Transition) -> TransitionHeader {
+        let Transition { change, digests, certificate } = transition.clone();
+        let next_digest = (self.transitions.iter().take(change.number.0 as usize))
+            .fold(self.genesis_federation.configuration.digest, |digest, it| {
+                it.change.compute_digest(&digest)
+            });
+        TransitionHeader { next_digest, digests, certificate }
+    }
+
     /// Returns a client that knows only the genesis.
     pub fn connect(&self, servers: &[&LogServer]) -> FederationClient {
         let urls = servers.iter().map(|it| &it.url);
@@ -106,6 +115,14 @@ impl Branch {
                     chain.configurations.len().min(read_number("after").unwrap() as usize);
                 chain.configurations.drain(..known_count);
                 json!(chain)
+            }
+            "/v1/proofs/handover" => {
+                let mut transitions =
+                    self.transitions.iter().skip(read_number("after").unwrap() as usize);
+                match transitions.find(|it| it.change.dealings_digest.is_some()) {
+                    Some(transition) => json!(self.build_header(transition)),
+                    None => return build_error(ErrorCode::NotFound, 1),
+                }
             }
             "/v1/proofs/inclusion" => {
                 let position = read_number("position").unwrap();
@@ -191,6 +208,11 @@ impl Branch {
             encoded_entries: encoded_entries.into(),
         }
     }
+}
+
+/// Returns `request` as release 0.4.0 takes it, for which `/v1/proofs/handover` is an unknown path.
+pub fn withhold_proof(request: &str) -> String {
+    request.replace("/v1/proofs/handover", "/unknown")
 }
 
 fn read_parameter<'a>(request: &'a str, name: &str) -> Option<&'a str> {

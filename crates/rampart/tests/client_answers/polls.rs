@@ -1,14 +1,14 @@
 //! What a poll must learn before a receipt, an absence or a refusal counts.
 
-use crate::log_server::{Branch, LogServer, build_error};
+use crate::log_server::{Branch, LogServer, build_error, build_json, withhold_proof};
 use crate::mock_server::{build_reply, start_streaming_server};
 use futures::future::join_all;
 use rampart_client::{FederationClient, SubmitOutcome};
 use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, JsonEvent, Label, ServerState};
-use rampart_types::{Day, Parameters, Position};
+use rampart_types::{Day, Digest, Parameters, Position, TransitionHeader};
 use serde_json::json;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{io::Write, process::Command, thread, time::Duration};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::{io::Write, process::Command, sync::Arc, thread, time::Duration};
 use tokio::time::timeout;
 
 fn create_founders() -> Branch {
@@ -24,12 +24,12 @@ fn connect_client(urls: &[&str]) -> FederationClient {
     FederationClient::new(create_founders().log.federation, urls).unwrap()
 }
 
-/// Starts a server whose chain arrives at one transition in 0.6 s.
+/// Starts a server that proves no claim, and whose chain arrives at one transition in 0.6 s.
 /// Unless `is_complete`, it stops within the last one.
 fn start_slow_chain_server(branch: &Branch, is_complete: bool) -> String {
     let branch = branch.clone();
     start_streaming_server(move |request, mut stream| {
-        let reply = String::from_utf8(branch.build_reply(request, None)).unwrap();
+        let reply = String::from_utf8(branch.build_reply(&withhold_proof(request), None)).unwrap();
         let parts = Vec::from_iter(reply.split_inclusive("\"change\""));
         let Some((last_part, parts)) = parts.split_last().filter(|it| !it.1.is_empty()) else {
             return stream.write_all(reply.as_bytes());
@@ -67,7 +67,7 @@ async fn a_poll_repeats_the_refused_request_for_the_chain_of_one_member() {
     let member = LogServer::start_with(&members, move |branch, request| {
         match request.contains("configurations") && request_count.fetch_add(1, Relaxed) < 2 {
             true => build_error(ErrorCode::Overloaded, 1),
-            false => branch.build_reply(request, None),
+            false => branch.build_reply(&withhold_proof(request), None),
         }
     });
     let founder = LogServer::start(&retired, 0, Some(&retired.get_last_event()));
@@ -94,6 +94,93 @@ async fn a_false_claim_of_later_signers_expires_and_real_changes_do_not_prolong_
     // The liar's transitions take 60 s.
     let receipt = timeout(Duration::from_secs(40), client.fetch_event(&id)).await;
     assert!(receipt.unwrap().unwrap().is_some());
+}
+
+/// Starts a server of `branch` in the state `no_quorum`.
+fn start_isolated_server(branch: &Branch) -> LogServer {
+    LogServer::start_with(branch, |branch, request| {
+        String::from_utf8(branch.build_reply(request, None))
+            .unwrap()
+            .replacen("current", "no_quorum", 1)
+            .into()
+    })
+}
+
+/// Starts a server that names unknown signers, offers `header` as its proof, and refuses all other requests.
+fn start_claiming_server(header: Option<TransitionHeader>) -> LogServer {
+    LogServer::start_with(&create_founders(), move |branch, request| {
+        let mut certificate = branch.log.certify();
+        certificate.checkpoint.committee_digest = Digest([0; 32]);
+        match &header {
+            Some(header) if request.contains("handover") => build_json(&json!(header)),
+            _ if request.contains("checkpoint") => {
+                build_json(&json!({ "certificate": certificate }))
+            }
+            _ => build_error(ErrorCode::Unavailable, 1),
+        }
+    })
+}
+
+async fn accepts_last_entry(client: &FederationClient, branch: &Branch) -> bool {
+    matches!(client.fetch_event(&branch.get_last_event().get_id()).await, Ok(Some(_)))
+}
+
+#[tokio::test]
+async fn one_member_outdates_retired_keys_although_its_chain_never_arrives() {
+    let check_client = async |common: Branch| {
+        let retired = common.clone().add_posts("retired", 1);
+        let members = common.activate_change(|_| ()).replace_keys(&[0, 1, 3]).add_posts("new", 1);
+        let has_sent_proof = Arc::new(AtomicBool::new(false));
+        let has_first_proof = has_sent_proof.clone();
+        let member = LogServer::start_with(&members, move |branch, request| {
+            has_sent_proof.fetch_or(request.contains("handover"), Relaxed);
+            match request.contains("configurations") {
+                true => build_error(ErrorCode::Overloaded, 1),
+                false => branch.build_reply(request, None),
+            }
+        });
+        // Its transitions arrive after the first proof, so the member must send another one.
+        let liar = LogServer::start_with(&retired, move |branch, request| {
+            while request.contains("configurations") && !has_first_proof.load(Relaxed) {
+                thread::sleep(Duration::from_millis(300));
+            }
+            branch.build_reply(request, None)
+        });
+        assert!(!accepts_last_entry(&connect_client(&[&liar.url, &member.url]), &retired).await);
+    };
+    join_all([create_founders(), create_founders().replace_keys(&[2])].map(check_client)).await;
+}
+
+#[tokio::test]
+async fn an_unproven_claim_does_not_block_a_lookup_on_a_server_that_is_not_current() {
+    let founders = create_founders();
+    let (changed, void) =
+        (add_empty_changes(founders.clone(), 1), founders.clone().replace_keys(&[0]));
+    let [changed_header, void_header] =
+        [&changed, &void].map(|it| it.build_header(&it.transitions[0]));
+    let forged_header = TransitionHeader { next_digest: Digest([0; 32]), ..void_header.clone() };
+    let cases = [
+        (founders.clone(), None),
+        (founders.clone(), Some(forged_header)),
+        (founders.start_epoch(1).add_posts("saved", 1), Some(void_header)),
+        (changed.add_posts("saved", 1), Some(changed_header)),
+    ];
+    let check_client = async |(branch, header): (Branch, _)| {
+        let (server, liar) = (start_isolated_server(&branch), start_claiming_server(header));
+        accepts_last_entry(&connect_client(&[&server.url, &liar.url]), &branch).await
+    };
+    assert_eq!(join_all(cases.map(check_client)).await, [true; 4]);
+}
+
+#[tokio::test]
+async fn a_proven_change_of_parameters_blocks_a_client_only_until_a_server_delivers_it() {
+    let changed = add_empty_changes(create_founders(), 1).add_posts("saved", 1);
+    let server = LogServer::start(&create_founders(), 0, None);
+    let liar = start_claiming_server(Some(changed.build_header(&changed.transitions[0])));
+    let client = changed.connect(&[&server, &liar]);
+    assert!(client.fetch_certified_position().await.is_err());
+    server.replace_branch(&changed);
+    assert_eq!(client.fetch_certified_position().await.unwrap(), changed.get_log_size());
 }
 
 /// Starts a server of `branch` that withholds the chain, reports absences and refuses all events.

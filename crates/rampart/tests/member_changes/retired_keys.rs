@@ -6,7 +6,9 @@ use rampart_client::{FederationClient, RetryConfig, ServerClient, SubmitOutcome}
 use rampart_server::Home;
 use rampart_types::api::{BulkFrame, BulkOutcomes, ErrorCode, Label, Labelled, ServerState};
 use rampart_types::crypto::{AbsenceScope, AbsenceStatement, AccountSigner, ServerSigner};
-use rampart_types::{Day, Epoch, Event, EventKind, Nonce, Position, api::ReceiptVerifier};
+use rampart_types::{
+    ConfigurationNumber, Day, Epoch, Event, EventKind, Nonce, Position, api::ReceiptVerifier,
+};
 use serde_json::{json, to_vec};
 use std::sync::{Arc, Mutex};
 
@@ -96,6 +98,14 @@ async fn a_retry_keeps_its_position_and_retired_keys_prove_no_expiry() {
     let mut final_sizes =
         transition.configurations.iter().map(|it| it.certificate.checkpoint.log_size);
     assert!(final_sizes.all(|size| size < EXPIRY_POSITION));
+    let (member, chain) = (
+        ServerClient::new(&federation.urls[4]).unwrap(),
+        client.get_verifier().get_chain().clone(),
+    );
+    let header = member.get_handover_proof(ConfigurationNumber(0)).await.unwrap().body;
+    assert_eq!(json!(header), json!(chain.build_header(&transition.configurations[0])));
+    let error = member.get_handover_proof(ConfigurationNumber(1)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
     let later_events: Vec<_> = (2..102).map(|nonce| sign_event(nonce, Position(1000))).collect();
     client.submit_bulk(&later_events).await;
 
