@@ -23,6 +23,8 @@ export interface MatchReply extends Matches {
   positions: number[];
   /** Without entries, it may be unverified. */
   certificate: Certificate | null;
+  /** Returns the cursor at `position`, if it has that entry. */
+  computeCursor?: (position: number) => string | undefined;
   /** Whether its entries have reached the request's `max_bytes`. */
   isFull: boolean;
   /** The `max_bytes` and the duration of its request. */
@@ -32,6 +34,8 @@ export interface MatchReply extends Matches {
 
 /** The part of the replies that needs no trust in any one server. `isComplete` only means that a reply has ended the query at `next`. */
 export interface CoveredPage extends Matches {
+  /** The cursor at the position of its last entry. */
+  entryCursor?: string;
   positionCount: number;
   /** The number of witnesses that it has required. */
   witnessCount: number;
@@ -116,6 +120,7 @@ export function combineReplies(federation: Federation, query: EntryQuery, replie
     next,
     isComplete,
     isSufficient: isKnownEnd || entries.length === query.limit || fullReply !== undefined || count >= Math.min(maxCount, MIN_ADVANCE),
+    entryCursor: entryReplies.map(({ computeCursor }) => computeCursor?.(entries.at(-1)?.position ?? 0)).find(Boolean),
     positionCount: count,
     witnessCount,
     isScanned: scannedCount > witnessedCount,

@@ -1,13 +1,13 @@
 // One request for a page of a query, and the verification of its reply.
 
 import { ByteReader, defineList, defineOption, defineStruct, U32, U64 } from "./codec.js";
-import { type DeliveredLog, getEpoch, isEpochStart } from "./continuity.js";
+import { type DeliveredLog, formatCursor, getEpoch, isEpochStart } from "./continuity.js";
 import { hasFilter, isMatch, type MatchReply, type RequestKind } from "./coverage.js";
 import { ApiError, requireCondition } from "./errors.js";
 import type { Federation } from "./federation.js";
 import { CERTIFICATE, type Certificate, type Checkpoint, type Entry, PAGE_HEADER, PROOF } from "./formats.js";
 import { MAX_LARGE_JSON_BYTES } from "./http.js";
-import { type ComputeRoot, verifyLeaves } from "./merkle.js";
+import { computePrefixRoot, type ComputeRoot, verifyLeaves } from "./merkle.js";
 import { computeRetryDelay } from "./policy.js";
 import type { PositionTracker } from "./position.js";
 import type { EntryQuery, Matches } from "./search.js";
@@ -47,7 +47,7 @@ export function checkMatches(query: EntryQuery, entries: Entry[], next: number, 
   return { entries: isAscending ? entries : entries.reverse(), next, isComplete };
 }
 
-function* verifyEntries(federation: Federation, header: ReturnType<typeof MATCH_PAGE_HEADER.decode>, reader: ByteReader): Steps<Entry[]> {
+function* verifyEntries(federation: Federation, header: ReturnType<typeof MATCH_PAGE_HEADER.decode>, reader: ByteReader): Steps<Pick<MatchReply, "entries" | "computeCursor">> {
   const { positions, certificate, multiproof } = header;
   const entries: Entry[] = [];
   for (const position of positions) {
@@ -57,11 +57,17 @@ function* verifyEntries(federation: Federation, header: ReturnType<typeof MATCH_
     yield;
   }
   requireCondition(!reader.hasBytes(), "malformed", "the page has trailing bytes");
-  if (!certificate) return entries;
+  if (!certificate) return { entries };
   const leaves = entries.map((entry) => ({ index: entry.position - 1, hash: computeLeafHash(entry) }));
-  if (leaves.length > 0) verifyLeaves(certificate.checkpoint, leaves, multiproof);
+  const { checkpoint } = certificate;
+  const paths = leaves.length > 0 ? verifyLeaves(checkpoint, leaves, multiproof) : [];
   yield* federation.verifyCertificateInSteps(certificate);
-  return entries;
+  const computeCursor = (position: number) => {
+    const index = positions.lastIndexOf(position);
+    if (index < 0) return undefined;
+    return formatCursor(federation, { position, epoch: getEpoch(checkpoint), logRoot: computePrefixRoot(checkpoint, position - 1, leaves[index]!.hash, paths[index]!) });
+  };
+  return { entries, computeCursor };
 }
 
 /** Sends the requests for one page, which continues `log`. */
@@ -98,7 +104,7 @@ export class MatchRequester {
     if (certificate) await positionTracker.checkCommittee(url, certificate, signal);
     // Servers before 0.5.0 always send the entries.
     const hasEntries = request.kind !== "positions" || header.entries_length > 0;
-    const entries = hasEntries ? await timeSlicer.runSteps(verifyEntries(federation, header, reader), signal) : [];
+    const { entries, computeCursor } = hasEntries ? await timeSlicer.runSteps(verifyEntries(federation, header, reader), signal) : { entries: [] };
     await positionTracker.updateBodyPolicy(url, entries, signal);
     // Without entries, only a newer or longer log costs a pairing check. That of an honest witness is valid anyway.
     if (certificate) await timeSlicer.runSteps(positionTracker.recordCertificate(certificate), signal);
@@ -116,7 +122,7 @@ export class MatchRequester {
     const matches = isLagging ? { entries: [], next: firstPosition, isComplete: false } : checkMatches(query, entries, header.next, logSize, isCurrent);
     const replyKind = hasEntries ? (hasFilter(query) ? "matches" : "scan") : "positions";
     requireCondition(replyKind !== "scan" || entries.length === Math.abs(matches.next - firstPosition), "position", "the page omits an entry");
-    return { ...matches, url, kind: replyKind, state, from: firstPosition, positions: header.positions, certificate, isFull: header.entries_length >= maxBytes, maxBytes, durationMs: performance.now() - request.startTime };
+    return { ...matches, url, kind: replyKind, state, from: firstPosition, positions: header.positions, certificate, computeCursor, isFull: header.entries_length >= maxBytes, maxBytes, durationMs: performance.now() - request.startTime };
   }
 
   /** Throws unless the log of a server, which has the verified `certificate`, lags or extends `log`. */

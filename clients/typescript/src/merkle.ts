@@ -42,17 +42,27 @@ class ProofReader {
   }
 }
 
-/** Checks the audit path of the leaf at `index`, which must be in the tree. */
-export function verifyAuditPath(tree: Tree, index: number, leafHash: string, hashes: string[]): void {
-  const proof = new ProofReader(hashes);
+/** Hashes the leaf at `index` with each sibling in `proof`. `addRightSibling` does so for those after it. */
+function foldAuditPath(tree: Tree, index: number, leafHash: string, proof: ProofReader, addRightSibling: typeof hashChildren): string {
   const hashSubtree = (start: number, end: number): string => {
     if (end - start === 1) return leafHash;
     const split = findSplit(start, end);
     const isInLeftChild = index < split;
     const child = isInLeftChild ? hashSubtree(start, split) : hashSubtree(split, end);
-    return isInLeftChild ? hashChildren(child, proof.takeHash()) : hashChildren(proof.takeHash(), child);
+    return isInLeftChild ? addRightSibling(child, proof.takeHash()) : hashChildren(proof.takeHash(), child);
   };
-  proof.checkRoot(tree, hashSubtree(0, tree.log_size));
+  return hashSubtree(0, tree.log_size);
+}
+
+/** Checks the audit path of the leaf at `index`, which must be in the tree. */
+export function verifyAuditPath(tree: Tree, index: number, leafHash: string, hashes: string[]): void {
+  const proof = new ProofReader(hashes);
+  proof.checkRoot(tree, foldAuditPath(tree, index, leafHash, proof, hashChildren));
+}
+
+/** Returns the root of the tree that ends with the leaf at `index`, from that leaf's verified audit path in `tree`. */
+export function computePrefixRoot(tree: Tree, index: number, leafHash: string, hashes: string[]): string {
+  return foldAuditPath(tree, index, leafHash, new ProofReader(hashes), (child) => child);
 }
 
 /** Checks the multiproof of `leaves`, which must be distinct and in the tree, and returns the audit path of each. */

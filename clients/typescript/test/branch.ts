@@ -98,7 +98,8 @@ export class Branch {
   /** Encodes the page of `query`. Of the filters it supports only `kind`. */
   buildPage(query: URLSearchParams, isPositionsOnly = false): Uint8Array {
     const [from, isDescending, kind] = [Number(query.get("from") ?? 1), query.get("order") === "desc", query.get("kind")];
-    const isSelected = (entry: EventEntry) => (isDescending ? entry.position <= from : entry.position >= from) && (kind ?? entry.kind) === entry.kind;
+    const to = Math.min(Number(query.get("to") ?? Infinity), this.entries.length);
+    const isSelected = (entry: EventEntry) => (isDescending ? entry.position <= from : entry.position >= from && entry.position <= to) && (kind ?? entry.kind) === entry.kind;
     const matches = (isDescending ? [...this.entries].reverse() : this.entries).filter(isSelected);
     const entries = matches.splice(0, Number(query.get("limit"))).sort((left, right) => left.position - right.position);
     const positions = entries.map(({ position }) => position);
@@ -114,7 +115,7 @@ export class Branch {
     }
     const bytes = entryWriter.getBytes();
     if (!query.has("body_prefix")) return PAGE_HEADER.encode(writer, { first_position: from, certificate, multiproof, entries_length: bytes.length }).writeBytes(bytes).getBytes();
-    defineList(U64).encode(U64.encode(writer, matches[0]?.position ?? (isDescending ? 0 : Math.max(from, this.entries.length + 1))), positions);
+    defineList(U64).encode(U64.encode(writer, matches[0]?.position ?? (isDescending ? 0 : Math.max(from, to + 1))), positions);
     return U32.encode(PROOF.encode(defineOption(CERTIFICATE).encode(writer, certificate), multiproof), bytes.length).writeBytes(bytes).getBytes();
   }
 

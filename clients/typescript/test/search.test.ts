@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Account, Client, type Entry, type EntryQuery, Federation } from "../src/index.js";
 import { checkMatches } from "../src/matches.js";
-import { connectClient, founders, serveBranch } from "./branch.js";
+import { type Branch, connectClient, founders, serveBranch, signEvent } from "./branch.js";
 import { startCluster, startHttpServer, TEST_OPTIONS } from "./support.js";
 
 test("filtered reads are verified, and pass over a server that changes an entry", TEST_OPTIONS, async (context) => {
@@ -46,21 +46,37 @@ test("filtered reads are verified, and pass over a server that changes an entry"
   }
 });
 
-test("a read without a cursor succeeds after a rollback that has voided neither its range nor the previous one", TEST_OPTIONS, async (context) => {
-  const common = founders.addPosts("kept", 1);
-  const [voided, resumed] = [common.addPosts("void", 1), common.startEpoch(1).addPosts("new", 2)];
-  const readAfterRollback = async (previousLimit: number) => {
-    let branch = voided;
+test("a read without a cursor fails after a rollback only if the matches before it have changed", TEST_OPTIONS, async (context) => {
+  const addVotes = (branch: Branch, count: number): Branch => (count === 0 ? branch : addVotes(branch.addEvent(signEvent("vote", "", branch.entries.length)), count - 1));
+  // Positions 1 to 3 and 7 have posts.
+  const voided = addVotes(founders, 3).addPosts("void", 1);
+  const [kept, short] = [addVotes(founders, 3).startEpoch(1).addPosts("new", 2), addVotes(founders.startEpoch(1), 1)];
+  const inserted = addVotes(founders.startEpoch(1).addPosts("new", 1), 3);
+  const cases: [EntryQuery[], Branch, number[] | string][] = [
+    [[{ limit: 2 }], kept, [3, 7, 8]],
+    [[{ to: 5 }], kept, [7, 8]],
+    [[{ from: 4, to: 5 }], kept, [7, 8]],
+    [[{ to: 4 }, { from: 5, to: 5 }], kept, [7, 8]],
+    [[{}], kept, "RollbackError"],
+    [[{ to: 5 }], short, "RollbackError"],
+    [[{ to: 4 }, { from: 5, to: 5 }], inserted, "RollbackError"],
+    [[{ to: 6 }, { from: 6, to: 6 }], inserted, "RollbackError"],
+  ];
+  for (const [queries, resumed, expected] of cases) {
+    let [branch, from] = [voided, 0];
     const client = await connectClient(context, [serveBranch(() => branch)]);
-    await client.fetchEntries({ kind: "post", from: 1, limit: previousLimit });
+    for (const query of queries) from = (await client.fetchEntries({ kind: "post", ...query })).next;
     branch = resumed;
-    const fetchPositions = () => client.fetchEntries({ kind: "post", from: 3, limit: 2 }).then(({ entries }) => entries.map(({ position }) => position), String);
-    return [await fetchPositions(), await fetchPositions()];
-  };
-  assert.deepEqual(await readAfterRollback(1), [[3, 4], [3, 4]]);
-  const results = await readAfterRollback(2);
-  for (const result of results) {
-    assert.throws(() => assert.deepEqual(result, [3, 4], "known issue fix-111: the remembered cursor is that of the end of the log"), /known issue fix-111/);
-    assert.match(String(result), /^RollbackError/);
+    const fetchPositions = () => client.fetchEntries({ kind: "post", from }).then(({ entries }) => entries.map(({ position }) => position), (error: Error) => error.name);
+    assert.deepEqual([await fetchPositions(), await fetchPositions()], [expected, expected], JSON.stringify(queries));
   }
+});
+
+test("a new client that continues at next without a cursor reports a rollback", TEST_OPTIONS, async (context) => {
+  const connect = (branch: Branch) => connectClient(context, [serveBranch(branch)]);
+  const { next, cursor } = await (await connect(founders.addPosts("void", 1))).fetchEntries({ kind: "post" });
+  const resumed = founders.startEpoch(1).addPosts("new", 2);
+  await assert.rejects((await connect(resumed)).fetchEntries({ kind: "post", from: next, cursor }), { name: "RollbackError" });
+  const hasFailed = await (await connect(resumed)).fetchEntries({ kind: "post", from: next }).then(() => false, () => true);
+  assert.throws(() => assert.ok(hasFailed, "known issue doc-02: a first read at that position is the same call"), /known issue doc-02/);
 });

@@ -36,7 +36,7 @@ pub struct EntryQuery {
     /// Whether an ascending read at the end of the log waits briefly for a match.
     pub is_waiting: bool,
     /// The [`Matches::cursor`] of the read that this one continues. It reveals a rollback since then.
-    /// The default is the cursor with which this client has returned `from`, if it remembers one.
+    /// Without it, a client that remembers having returned `from` fails only if a rollback has changed the matches before it.
     pub cursor: Option<FeedCursor>,
 }
 

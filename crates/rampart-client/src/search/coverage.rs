@@ -6,7 +6,7 @@
 use super::{EntryQuery, Matches};
 use crate::FederationClient;
 use rampart_types::api::{
-    EntryFilter, FeedCursor, Label, MAX_PAGE_ENTRY_COUNT, Order, ServerState,
+    EntryFilter, FeedCursor, Label, MAX_PAGE_ENTRY_COUNT, MatchTree, Order, ServerState,
 };
 use rampart_types::{Checkpoint, Entry, Position};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +38,7 @@ pub(super) struct MatchReply {
     /// The matches of a reply without entries.
     pub unproven_positions: Vec<Position>,
     pub checkpoint: Option<Checkpoint>,
+    pub tree: MatchTree,
     /// Whether its entries have reached the request's `max_bytes`.
     pub is_full: bool,
     /// The `max_bytes` and the duration of its request.
@@ -69,6 +70,8 @@ impl MatchReply {
 pub(super) struct CoveredPage {
     /// Its `is_complete` only means that a reply has ended the query at `next`.
     pub matches: Matches,
+    /// The cursor at the position of its last entry.
+    pub entry_cursor: Option<FeedCursor>,
     pub position_count: u64,
     /// The number of witnesses that it has required.
     pub witness_count: usize,
@@ -154,6 +157,12 @@ pub(super) fn combine_replies(
         let epoch = it.commit_index.get_epoch();
         FeedCursor::new(&client.get_federation().id, it.log_size, epoch, it.log_root)
     };
+    let entry_cursor = entries.last().and_then(|&Entry { position, .. }| {
+        replies.iter().find_map(|it| {
+            let (log_root, checkpoint) = (it.tree.compute_root(position)?, it.checkpoint?);
+            Some(compute_cursor(Checkpoint { log_size: position, log_root, ..checkpoint }))
+        })
+    });
     let full_reply = entry_replies.clone().find(|it| it.is_full && it.count_positions() == count);
     let source = full_reply.unwrap_or(longest_reply);
     let short_replies = replies.iter().filter(|it| {
@@ -163,6 +172,7 @@ pub(super) fn combine_replies(
     let cursor = query.cursor.into_iter().chain(cursors).max_by_key(FeedCursor::get_position);
     let cursor_checkpoint = source.checkpoint.filter(|it| Some(compute_cursor(*it)) == cursor);
     Some(CoveredPage {
+        entry_cursor,
         position_count: count,
         witness_count,
         is_sufficient: is_known_end

@@ -2,11 +2,13 @@
 
 use super::collector::{Collector, MissingPage, PageHints};
 use super::coverage::CoveredPage;
+use super::recent_cursors::ReturnedPrefix;
 use super::{EntryQuery, INITIAL_PAGE_BYTES, Matches};
 use crate::feed::MAX_PAGE_BYTES;
 use crate::policy::{HEDGE_DELAY, POLL_TIMEOUT};
 use crate::{ClientError, FederationClient};
-use rampart_types::{Position, api::Order};
+use rampart_types::Position;
+use rampart_types::api::{ErrorCode, Order};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +24,9 @@ pub struct MatchReader {
     /// `None` between reads.
     read: Option<ReadState>,
     request_time: Option<Instant>,
+    prefix: ReturnedPrefix,
+    /// Whether the cursor of `query` is the client's default, which can cover entries after `from`.
+    has_default_cursor: bool,
 }
 
 struct ReadState {
@@ -33,8 +38,27 @@ struct ReadState {
 
 impl MatchReader {
     pub fn new(client: &FederationClient, mut query: EntryQuery) -> Self {
-        query.cursor = query.cursor.or_else(|| client.recent_cursors.find_cursor(&query));
-        Self { client: client.clone(), query, read: None, request_time: None }
+        let recent_read = client.recent_cursors.find_cursor(&query);
+        match recent_read.filter(|it| query.cursor.is_none_or(|cursor| cursor == it.0)) {
+            Some((cursor, prefix)) => {
+                let has_default_cursor = query.cursor.replace(cursor).is_none();
+                Self { prefix, has_default_cursor, ..Self::create_without_default(client, query) }
+            }
+            None => Self::create_without_default(client, query),
+        }
+    }
+
+    fn create_without_default(client: &FederationClient, query: EntryQuery) -> Self {
+        let prefix =
+            ReturnedPrefix { cursor: query.cursor, gap_start: query.from.unwrap_or(Position(1)) };
+        Self {
+            client: client.clone(),
+            query,
+            read: None,
+            request_time: None,
+            prefix,
+            has_default_cursor: false,
+        }
     }
 
     /// Returns this reader, whose first page accepts a poll that has started since `request_time`.
@@ -45,6 +69,50 @@ impl MatchReader {
 
     /// Returns the next page, of at most `limit` entries. After an error the call can be repeated.
     pub async fn read_page(&mut self, limit: usize) -> Result<Matches, ClientError> {
+        let mut result = self.read_next_page(limit).await;
+        if self.has_default_cursor
+            && matches!(result, Err(ClientError::RolledBack(_)))
+            && self.recheck_prefix().await?
+        {
+            result = self.read_next_page(limit).await;
+        }
+        if let Ok(matches) = &result {
+            self.has_default_cursor = false;
+            self.client.recent_cursors.record_page(&self.query, matches, self.prefix);
+        }
+        result
+    }
+
+    /// Returns whether the matches before `from` are the same after a rollback. If so, it replaces the void cursor.
+    async fn recheck_prefix(&mut self) -> Result<bool, ClientError> {
+        let ReturnedPrefix { mut cursor, mut gap_start } = self.prefix;
+        let gap_end = self.query.from.unwrap_or(Position(1));
+        let query = EntryQuery {
+            from: Some(gap_start),
+            to: Some(gap_end - 1),
+            cursor,
+            is_waiting: false,
+            ..self.query.clone()
+        };
+        let mut reader = Self::create_without_default(&self.client, query);
+        while gap_start < gap_end {
+            let page = match reader.read_next_page(1).await {
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryPruned) => {
+                    return Ok(false);
+                }
+                result => result?,
+            };
+            // A shorter log can still get matches before `gap_end`.
+            if !page.entries.is_empty() || page.is_complete && page.next < gap_end {
+                return Ok(false);
+            }
+            (cursor, gap_start) = (page.cursor, page.next);
+        }
+        self.query.cursor = cursor;
+        Ok(true)
+    }
+
+    async fn read_next_page(&mut self, limit: usize) -> Result<Matches, ClientError> {
         let (start_time, previous_read) = (Instant::now(), self.read.take());
         let request_time = self.request_time.take().unwrap_or(start_time);
         let is_waiting = self.query.is_waiting && previous_read.is_none();
@@ -72,6 +140,7 @@ impl MatchReader {
         });
         let CoveredPage {
             mut matches,
+            entry_cursor,
             has_current_reply,
             is_scanned,
             source,
@@ -87,7 +156,10 @@ impl MatchReader {
         matches.is_complete &= self.query.is_past_last_position(matches.next);
         matches.is_complete |= read.end_position.is_some_and(|it| matches.next > it);
         (self.query.from, self.query.cursor) = (Some(matches.next), matches.cursor);
-        self.client.recent_cursors.record_page(&self.query, &matches);
+        if let Some(cursor) = entry_cursor {
+            self.prefix =
+                ReturnedPrefix { cursor: Some(cursor), gap_start: cursor.get_position() + 1 };
+        }
 
         // A liar's short pages arrive before any hedge, so the servers take turns.
         let (now, (server_index, checkpoint)) = (Instant::now(), source);

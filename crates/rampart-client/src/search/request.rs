@@ -72,9 +72,9 @@ impl FederationClient {
         }
         let verify = || {
             page.certificate.iter().try_for_each(|it| verifier.verify_certificate(it))?;
-            page.verify_inclusion(&self.get_federation().id)
+            page.verify_tree(&self.get_federation().id)
         };
-        let mut entries = self.verify_reply(server, verify).await?;
+        let (mut entries, tree) = self.verify_reply(server, verify).await?;
         self.update_body_policy(server, &entries).await;
         verifier.get_body_policy().drop_bodies(&mut entries);
         let checkpoint = page.certificate.as_ref().map(|certificate| certificate.checkpoint);
@@ -119,6 +119,7 @@ impl FederationClient {
             matches,
             unproven_positions,
             checkpoint,
+            tree,
             is_full,
             transfer: (max_bytes, request.start_time.elapsed()),
         })

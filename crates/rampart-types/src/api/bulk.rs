@@ -153,7 +153,7 @@ impl SavedGroup {
             }
             entries.push(entry);
         }
-        verify_multiproof(checkpoint, &leaves, &self.proof)?;
+        verify_multiproof(checkpoint, &leaves, &self.proof, |_, _| {})?;
         Ok(IncludedGroup { group: self, entries, leaves, subtree_hashes: OnceLock::new() })
     }
 }

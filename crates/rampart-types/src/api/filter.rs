@@ -1,6 +1,7 @@
 //! Filtered reads: their conditions, and the binary form of their pages.
 
 use super::{EntryKind, ReceiptError, multiproof::verify_multiproof, receipt::check_position};
+use crate::merkle::hash_children;
 use crate::{
     AccountKey, CommitCertificate, DAY_END_TAG, Day, DayEnd, Digest, EVENT_OVERHEAD_BYTES, Entry,
     EntryContent, Event, EventKind, FederationId, Position, STUB_BYTES, STUB_TAG_BIT, Verdict,
@@ -8,6 +9,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The size limit of `body_prefix`.
 pub const MAX_BODY_PREFIX_BYTES: usize = 256;
@@ -112,6 +114,14 @@ impl MatchPage {
         &self,
         federation_id: &FederationId,
     ) -> Result<Vec<Entry>, ReceiptError> {
+        self.verify_tree(federation_id).map(|(entries, _)| entries)
+    }
+
+    /// Like [`Self::verify_inclusion`], and also returns the verified part of the log's tree.
+    pub fn verify_tree(
+        &self,
+        federation_id: &FederationId,
+    ) -> Result<(Vec<Entry>, MatchTree), ReceiptError> {
         let bytes = self.encoded_entries.clone();
         let mut entries = Entry::decode_all_with_stubs(federation_id, Position(1), bytes)
             .map_err(|error| ReceiptError::Malformed(error.to_string()))?;
@@ -121,7 +131,7 @@ impl MatchPage {
             ));
         }
         if entries.is_empty() {
-            return Ok(entries);
+            return Ok((entries, MatchTree::default()));
         }
         let checkpoint = &self.certificate.as_ref().ok_or(ReceiptError::Inclusion)?.checkpoint;
         for (entry, position) in entries.iter_mut().zip(&self.positions) {
@@ -130,6 +140,29 @@ impl MatchPage {
         }
         let leaf_indexes = self.positions.iter().map(|position| position.0 - 1);
         let leaves: Vec<_> = leaf_indexes.zip(Entry::compute_leaf_hashes(&entries)).collect();
-        verify_multiproof(checkpoint, &leaves, &self.proof).map(|()| entries)
+        let mut subtrees = Vec::new();
+        verify_multiproof(checkpoint, &leaves, &self.proof, |range, hash| {
+            subtrees.push((range, hash))
+        })?;
+        Ok((entries, MatchTree(subtrees)))
+    }
+}
+
+/// The leaf indexes and the hash of each subtree that a [`MatchPage`] proves, in post-order.
+#[derive(Default)]
+pub struct MatchTree(Vec<(Range<u64>, Digest)>);
+
+impl MatchTree {
+    /// Returns the root of the first `log_size` entries. It is known at least for the page's positions.
+    pub fn compute_root(&self, log_size: Position) -> Option<Digest> {
+        let (mut start, mut root) = (log_size.0, None);
+        // Each subtree precedes its descendants, so this finds the maximal ones from the right.
+        for (range, hash) in self.0.iter().rev() {
+            if range.end == start {
+                (start, root) =
+                    (range.start, Some(root.map_or(*hash, |right| hash_children(hash, &right))));
+            }
+        }
+        root.filter(|_| start == 0)
     }
 }

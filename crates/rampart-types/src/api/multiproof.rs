@@ -29,13 +29,15 @@ pub fn list_multiproof_ranges(leaf_count: u64, leaf_indexes: &[u64]) -> Vec<Rang
 }
 
 /// Checks that the checkpoint's log has `leaves`, which are distinct, ascending and within it.
+/// `visit` receives every subtree's hash.
 pub(super) fn verify_multiproof(
     checkpoint: &Checkpoint,
     leaves: &[(u64, Digest)],
     proof: &[Digest],
+    mut visit: impl FnMut(Range<u64>, Digest),
 ) -> Result<(), ReceiptError> {
     let mut proof = proof.iter();
-    let root = compute_subtree_hash(0..checkpoint.log_size.0, leaves, &mut proof, &mut |_, _| {});
+    let root = compute_subtree_hash(0..checkpoint.log_size.0, leaves, &mut proof, &mut visit);
     let is_valid = root == Some(checkpoint.log_root) && proof.next().is_none();
     is_valid.then_some(()).ok_or(ReceiptError::Inclusion)
 }

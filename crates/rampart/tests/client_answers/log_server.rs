@@ -181,14 +181,17 @@ impl Branch {
             read_parameter(request, "kind").map(|it| serde_json::from_value(json!(it)).unwrap());
         let filter = EntryFilter { kind, ..EntryFilter::default() };
         let is_ascending = read_parameter(request, "order") == Some("asc");
-        let is_examined =
-            |it: &Entry| if is_ascending { it.position.0 >= from } else { it.position.0 <= from };
+        let to = read_parameter(request, "to").map_or(u64::MAX, |it| it.parse().unwrap());
+        let examined_positions = if is_ascending { from..=to } else { 1..=from };
+        let is_examined = |it: &Entry| examined_positions.contains(&it.position.0);
         let mut entries: Vec<_> =
             self.log.entries.iter().filter(|it| is_examined(it) && filter.matches(it)).collect();
         let excess_count = entries.len().saturating_sub(limit as usize);
         let next = if is_ascending {
             let next = entries.drain(entries.len() - excess_count..).next();
-            next.map_or(Position(from).max(self.get_log_size() + 1), |it| it.position)
+            next.map_or(Position(from).max(self.get_log_size().min(Position(to)) + 1), |it| {
+                it.position
+            })
         } else {
             entries.drain(..excess_count).next_back().map_or(Position(0), |it| it.position)
         };

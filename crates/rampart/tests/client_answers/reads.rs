@@ -53,6 +53,68 @@ async fn a_client_that_continues_at_its_own_next_reports_a_rollback_without_a_cu
 }
 
 #[tokio::test]
+async fn a_read_without_a_cursor_fails_after_a_rollback_only_if_the_matches_before_it_have_changed()
+{
+    let add_votes = |mut branch: Branch, vote_count| {
+        (0..vote_count)
+            .for_each(|_| branch.log.append_event(EventKind::Vote, b"", Verdict::Accepted));
+        branch
+    };
+    // Positions 1 to 3 and 7 have posts.
+    let founders = Branch::new(Parameters::default());
+    let common = add_votes(founders.clone(), 3);
+    let (void, kept) =
+        (common.clone().add_posts("void", 1), common.start_epoch(1).add_posts("new", 2));
+    let short = add_votes(founders.clone(), 1).start_epoch(1).add_posts("new", 0);
+    let inserted = add_votes(founders.start_epoch(1).add_posts("new", 1), 3);
+    for (ranges, resumed, expected) in [
+        (&[(1, 2)][..], &kept, Some(vec![3, 7, 8])),
+        (&[(1, 5)], &kept, Some(vec![7, 8])),
+        (&[(4, 5)], &kept, Some(vec![7, 8])),
+        (&[(1, 4), (5, 5)], &kept, Some(vec![7, 8])),
+        (&[(1, 7)], &kept, None),
+        (&[(1, 5)], &short, None),
+        (&[(1, 4), (5, 5)], &inserted, None),
+        (&[(1, 6), (6, 6)], &inserted, None),
+    ] {
+        let server = LogServer::start(&void, 0, None);
+        let (client, mut query) =
+            (void.connect(&[&server]), build_query(EntryKind::Post, Order::Ascending));
+        for (from, to) in ranges.iter().map(|it| (Some(Position(it.0)), Some(Position(it.1)))) {
+            query.from = Some(
+                client.fetch_entries(&EntryQuery { from, to, ..query.clone() }).await.unwrap().next,
+            );
+        }
+        server.replace_branch(resumed);
+        for _ in 0..2 {
+            let positions = match client.fetch_entries(&query).await {
+                Err(ClientError::RolledBack(_)) => None,
+                result => {
+                    Some(Vec::from_iter(result.unwrap().entries.iter().map(|it| it.position.0)))
+                }
+            };
+            assert_eq!(positions, expected, "{ranges:?}");
+        }
+    }
+}
+
+#[test]
+fn a_page_of_matches_determines_the_root_at_each_of_its_entries() {
+    let mut branch = Branch::new(Parameters::default());
+    for index in 0..30 {
+        let kind = if index % 7 < 2 { EventKind::Post } else { EventKind::Vote };
+        branch.log.append_event(kind, b"", Verdict::Accepted);
+        let page = branch.build_match_page("order=asc&kind=post", 2, 100);
+        let (_, tree) = page.verify_tree(&branch.log.federation.id).unwrap();
+        for size in 1..=branch.get_log_size().0 {
+            let root = tree.compute_root(Position(size));
+            assert!(root.is_some() || !page.positions.contains(&Position(size)));
+            assert!(root.is_none_or(|it| it == branch.log.compute_subtree_hash(0..size)));
+        }
+    }
+}
+
+#[tokio::test]
 async fn one_server_cannot_omit_a_match_even_if_no_other_answers_the_filter() {
     let mut branch = Branch::new(Parameters::default());
     let old = branch.clone();
