@@ -26,4 +26,12 @@ Each took one of the last two rows, which are the common ones, to 2.3 s, and so 
 Racing the sockets in an agent of the client's own would need no second handshake, but would bypass the global agents, where users configure proxies.
 
 - **Tests:** the two in `lookup.test.ts` that end in "drops packets". The first replaces an expected failure that only counted lookups.
-- **Remains:** a dropping first address, followed by one without a route, still costs a first request 4 s. Proxies were not tested.
+
+## A first address that drops packets, and a last one without a route
+
+After the routing error, the repeated request started with the first cancelled address, and waited 4 s for it although the probe of another had connected.
+It now restarts if that happens and it has not connected within 300 ms more.
+
+- **Test:** "a distant address does not wait for a first one that drops packets, although the last has no route". It takes 4.7 s and fails without the fix.
+- **Open:** a proxy's agent opens its connections with its own options, so the client cannot raise their attempt timeout. The application can, with `net.setDefaultAutoSelectFamilyAttemptTimeout`.
+  The client does not, because that setting affects the whole process. Expected to fail: "a handshake of over 250 ms with a proxy succeeds although its name's next address fails", whose agent is a mock.

@@ -64,6 +64,16 @@ export async function openResponse(url: string, request: HttpRequest, signal: Ab
   outgoing.on("socket", (socket) => {
     if (!socket.connecting) return;
     socket.once("connect", () => (cancelledAddresses = []));
+    // After a routing error, `distantAddress` is a guess, which the open probe of another address can correct.
+    const replaceGuess = () => {
+      const address = distantAddresses.get(origin);
+      if (!socket.connecting || address === undefined || address === distantAddress) return;
+      cancelledAddresses.push(address);
+      outgoing.destroy();
+    };
+    for (const [key, probe] of distantAddress ? openProbes : []) {
+      if (key.startsWith(`${origin} `)) void probe.then((isReachable) => isReachable && setTimeout(replaceGuess, PROBE_WAIT_MS).unref());
+    }
     socket.on("connectionAttemptTimeout", (host, port) => {
       // An address that exceeds the longer timeout too is unreachable, and must not delay the others.
       if (distantAddress) return void (distantAddresses.get(origin) === distantAddress && distantAddresses.delete(origin));

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import dns, { type LookupAddress } from "node:dns";
 import { once } from "node:events";
 import http from "node:http";
-import { connect, getDefaultAutoSelectFamilyAttemptTimeout } from "node:net";
+import { connect, getDefaultAutoSelectFamilyAttemptTimeout, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
@@ -91,15 +91,17 @@ test("a handshake of over 250 ms succeeds although the name's next address fails
   }
 });
 
-/** Makes `host` drop the handshakes for `port`: its listener never accepts, and has a full queue. */
-async function dropHandshakes(context: TestContext, host: string, port: number): Promise<void> {
+/** Makes `host` drop the handshakes for `port`: its listener does not accept, and has a full queue. Returns a function that lets it serve requests. */
+async function dropHandshakes(context: TestContext, host: string, port: number): Promise<() => void> {
   const script = `const { parentPort, workerData } = require("node:worker_threads");
-    require("node:net").createServer().listen(workerData, () => (parentPort.postMessage(0), Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)));`;
-  const worker = new Worker(script, { eval: true, workerData: { host, port, backlog: 1 } });
+    require("node:http").createServer((_, response) => response.end()).listen(workerData, () => (parentPort.postMessage(0), Atomics.wait(workerData.flag, 0, 0)));`;
+  const flag = new Int32Array(new SharedArrayBuffer(4));
+  const worker = new Worker(script, { eval: true, workerData: { host, port, backlog: 1, flag } });
   await once(worker, "message");
   const sockets = [0, 1].map(() => connect(port, host).on("error", () => undefined));
   context.after(() => (sockets.forEach((socket) => socket.destroy()), worker.terminate()));
   await Promise.all(sockets.map((socket) => once(socket, "connect")));
+  return () => void (Atomics.store(flag, 0, 1), Atomics.notify(flag, 0));
 }
 
 test("a handshake of over 250 ms succeeds although the name's next address drops packets", TEST_OPTIONS, async (context) => {
@@ -107,6 +109,29 @@ test("a handshake of over 250 ms succeeds although the name's next address drops
   await dropHandshakes(context, "127.0.0.2", Number(new URL(url).port));
   installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
   await sendRequest(url.replace("127.0.0.1", "first.test"), { signal: context.signal });
+});
+
+test("a distant address does not wait for a first one that drops packets, although the last has no route", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.end());
+  const port = Number(new URL(url).port);
+  const [, acceptHandshakes] = await Promise.all([dropHandshakes(context, "127.0.0.2", port), dropHandshakes(context, "127.0.0.3", port)]);
+  installAttemptTimeout(context, ["127.0.0.2", "127.0.0.3", "127.0.0.4"]);
+  const { mock } = context.mock.method(http, "request");
+  const reply = sendRequest(url.replace("127.0.0.1", "unrouted.test"), { signal: context.signal, replyTimeoutMs: TEST_OPTIONS.timeout });
+  // The probe of the second address succeeds with its next SYN.
+  const handleFailure = (_host: string, _port: number, _family: number, error: Error) => (Object.assign(error, { code: "ENETUNREACH" }), acceptHandshakes());
+  mock.calls[0]!.result!.on("socket", (socket) => socket.on("connectionAttemptFailed", handleFailure));
+  await reply;
+  assert.equal(mock.callCount(), 3, "the second request has waited for the timeout of its first address");
+});
+
+test("a handshake of over 250 ms with a proxy succeeds although its name's next address fails", TEST_OPTIONS, async (context) => {
+  const url = await startHttpServer(context, (_, response) => response.end());
+  installAttemptTimeout(context, ["127.0.0.1", "127.0.0.2"]);
+  // A proxy agent opens its connection with its own options.
+  context.mock.method(http.globalAgent as http.Agent & { createConnection(): Socket }, "createConnection", () => connect(Number(new URL(url).port), "proxy.test"));
+  const isSent = await sendRequest(url.replace("127.0.0.1", "proxied.test"), { signal: context.signal }).then(() => true, () => false);
+  assert.throws(() => assert.ok(isSent, "known issue client7-04: the agent ignores the attempt timeout"), /known issue client7-04/);
 });
 
 test("a refused request is not repeated for a cancelled address that drops packets", TEST_OPTIONS, async (context) => {
