@@ -8,7 +8,7 @@ import { getEpoch } from "./continuity.js";
 import { isTransient } from "./errors.js";
 import type { Federation } from "./federation.js";
 import type { Checkpoint } from "./formats.js";
-import { parseReply } from "./http.js";
+import { parseReply, type Reply } from "./http.js";
 import { CHAIN_IMPORT_INTERVAL_MS, HEDGE_DELAY_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
 import { timeSlicer } from "./steps.js";
@@ -87,10 +87,19 @@ export class SignerClaims {
     controller.abort(null);
   }
 
+  /** Returns whether a server's claim would also count without its chain. Otherwise a delay could let the poll confirm retired signers. */
+  async canDelayDownload(url: string, signal: AbortSignal): Promise<boolean> {
+    // Release 0.4.0 serves no proofs. A liar can only delay its own download.
+    return this.hasCredibleClaims() || this.requestProof(url, signal).then(() => true, () => false);
+  }
+
+  private requestProof(url: string, signal: AbortSignal): Promise<Reply> {
+    return this.servers.sendRequest(url, `/v1/proofs/handover?after=${this.federation.configurationNumber}`, { signal });
+  }
+
   /** Records the proof of a server that a transition follows the known chain. Throws if it has none. */
   private async fetchClaimProof(url: string, signal: AbortSignal): Promise<void> {
-    const { body } = await this.servers.sendRequest(url, `/v1/proofs/handover?after=${this.federation.configurationNumber}`, { signal });
-    const { next_digest, digests, certificate } = parseReply(body);
+    const { next_digest, digests, certificate } = parseReply((await this.requestProof(url, signal)).body);
     const header = TRANSITION_HEADER.parse({ next_digest, digests, certificate }, "header");
     await timeSlicer.runSteps(this.federation.verifyHeaderInSteps(header), signal, { isUrgent: true });
     this.proofs.set(url, header.certificate.checkpoint);

@@ -177,10 +177,11 @@ export class PositionTracker {
     const reply = await this.fetchServerCheckpoint(url, signal);
     const needsChain = () => !this.federation.hasCommittee(reply.certificate.checkpoint.committee_digest);
     this.pendingCertificates.set(url, reply.certificate);
-    // Without credible claims, a wait could let the poll confirm retired signers.
-    if (needsChain() && this.chainDownload && this.signerClaims.hasCredibleClaims()) {
+    if (needsChain() && this.chainDownload) {
       const controller = new AbortController();
-      await Promise.race([this.chainDownload, sleepFor(CHAIN_WAIT_FACTOR * (performance.now() - startTime), AbortSignal.any([signal, controller.signal]))]);
+      const waitSignal = AbortSignal.any([signal, controller.signal]);
+      const wait = Promise.race([this.chainDownload, sleepFor(CHAIN_WAIT_FACTOR * (performance.now() - startTime), waitSignal)]);
+      if (await Promise.race([wait, this.signerClaims.canDelayDownload(url, waitSignal)])) await wait;
       controller.abort(null);
     }
     const isFirstDownload = needsChain() && !this.chainDownload;

@@ -121,6 +121,18 @@ test("a poll over a slow link downloads the chain from fewer than all servers", 
   assert.ok(downloadCount < 4, `${downloadCount} downloads`);
 });
 
+test("up to f servers share one download of the chain, unless they cannot prove their claims", TEST_OPTIONS, async (context) => {
+  const grown = founders.activateChange([4, 5, 6]);
+  const members = grown.activateChange([0]).addPosts("new", 1);
+  for (const [adaptServer, expectedCount] of [[(listener: RequestListener) => listener, 1], [withholdProof, 2]] as const) {
+    let downloadCount = 0;
+    const serveSlowly: RequestListener = (request, response) => ((downloadCount += Number(request.url!.includes("configurations"))), serveBranch(members, 1000)(request, response));
+    const client = await connectClient(context, [serveSlowly, serveSlowly].map(adaptServer));
+    client.federation.importChain(grown.getChain());
+    assert.deepEqual([await client.fetchPosition(), downloadCount], [members.entries.length, expectedCount]);
+  }
+});
+
 test("one server's replay of a voided change of most members does not stop a new client", TEST_OPTIONS, async (context) => {
   const client = await connectClient(context, [serveBranch(founders.activateChange(ALL_SIGNERS).addPosts("void", 3)), serveBranch(resumed, 100), serveBranch(resumed, 100)]);
   const position = await client.fetchPosition().catch(() => undefined);

@@ -135,6 +135,7 @@ test("a claim needs a new proof after each change of the known signers", TEST_OP
   const client = await connectClient(context, [serveRetired, serveMembers]);
   await client.fetchEvent(retired.entries.at(-1)!.id).catch(() => undefined);
   await assert.rejects(client.fetchEvent(retired.entries.at(-1)!.id));
+  assert.equal(client.federation.configurationNumber, 1);
 });
 
 test("one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {

@@ -7,7 +7,7 @@
 use crate::chain::is_transient;
 use crate::policy::{CHAIN_IMPORT_INTERVAL, HEDGE_DELAY};
 use crate::{ClientError, FederationClient};
-use futures::future::{join, join_all, pending, select};
+use futures::future::{Either, join, join_all, pending, select};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rampart_types::api::Labelled;
 use rampart_types::{Checkpoint, ConfigurationChain, ConfigurationNumber, Digest, Epoch};
@@ -131,9 +131,30 @@ impl FederationClient {
         indexes.filter(|index| !claims.expired_indexes.contains(index)).collect()
     }
 
-    pub(crate) fn has_credible_claims(&self) -> bool {
+    fn has_credible_claims(&self) -> bool {
         let (epoch, chain) = (self.get_known_epoch(), self.get_verifier().get_chain());
         self.lock_signer_claims().has_credible_claims(&chain, epoch)
+    }
+
+    /// Waits for the end of another server's download, if the claim of the server at `index` would
+    /// also count without its chain. Otherwise the wait could let the poll confirm retired signers.
+    pub(crate) async fn wait_for_download_lock(
+        &self,
+        index: usize,
+    ) -> Option<futures::lock::MutexGuard<'_, ()>> {
+        // Release 0.4.0 serves no proofs. A liar can only delay its own download.
+        let can_delay_download = async {
+            self.has_credible_claims()
+                || self.servers[index]
+                    .get_handover_proof(self.get_configuration_number())
+                    .await
+                    .is_ok()
+        };
+        match select(self.chain_state.download_lock.lock(), pin!(can_delay_download)).await {
+            Either::Left((guard, _)) => Some(guard),
+            Either::Right((true, lock)) => Some(lock.await),
+            Either::Right((false, _)) => None,
+        }
     }
 
     /// Waits for the chains of the open claims, because one honest server may be the only informed one.

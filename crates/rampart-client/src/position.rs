@@ -409,15 +409,11 @@ impl FederationClient {
             let chain = self.get_verifier().get_chain();
             self.lock_signer_claims().record_reply(&chain, index, checkpoint)
         };
-        // Without credible claims, a wait could let the poll confirm retired signers.
-        let chain_wait = is_claim.then(|| match self.has_credible_claims() {
-            true => CHAIN_WAIT_FACTOR * start_time.elapsed(),
-            false => Duration::ZERO,
-        });
+        let chain_wait = is_claim.then(|| CHAIN_WAIT_FACTOR * start_time.elapsed());
         self.record_server_certificate(server, &reply.body);
         // All servers of a poll would send the same chain, so one download goes first.
         let download_guard = match chain_wait {
-            Some(wait) => timeout(wait, self.chain_state.download_lock.lock()).await.ok(),
+            Some(wait) => timeout(wait, self.wait_for_download_lock(index)).await.ok().flatten(),
             None => None,
         };
         let verify = || self.get_verifier().verify_certificate(&reply.body);

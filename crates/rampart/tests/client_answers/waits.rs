@@ -1,6 +1,6 @@
 //! The requests and waits that a silent server or a slow link costs.
 
-use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX};
+use crate::log_server::{Branch, LogServer, POSITIONS_SUFFIX, withhold_proof};
 use crate::mock_server::start_streaming_server;
 use crate::reads::build_query;
 use rampart_client::{
@@ -147,6 +147,30 @@ async fn a_poll_over_a_slow_link_downloads_the_chain_from_fewer_than_all_servers
     let position = members.connect(&servers.each_ref()).fetch_current_position().await;
     assert_eq!(position.unwrap(), Position(5));
     assert!(download_count.load(Relaxed) < 4, "{download_count:?} downloads");
+}
+
+#[tokio::test]
+async fn up_to_f_servers_share_one_download_of_the_chain_unless_they_cannot_prove_their_claims() {
+    let grown = Branch::new(Parameters::default()).replace_keys(&[4, 5, 6]);
+    let members = grown.clone().replace_keys(&[0]).add_posts("new", 1);
+    for (serves_proofs, expected_count) in [(true, 1), (false, 2)] {
+        let download_count = Arc::new(AtomicUsize::new(0));
+        let servers = [(); 2].map(|()| {
+            let download_count = download_count.clone();
+            LogServer::start_with(&members, move |branch, request| {
+                if !serves_proofs && request.contains("handover") {
+                    return branch.build_reply(&withhold_proof(request), None);
+                }
+                download_count.fetch_add(request.contains("configurations").into(), Relaxed);
+                thread::sleep(Duration::from_secs(1));
+                branch.build_reply(request, None)
+            })
+        });
+        let client = members.connect(&servers.each_ref());
+        client.import_chain(grown.transitions.clone()).unwrap();
+        assert_eq!(client.fetch_current_position().await.unwrap(), members.get_log_size());
+        assert_eq!(download_count.load(Relaxed), expected_count);
+    }
 }
 
 #[test]
