@@ -17,6 +17,30 @@ The simulator's stripes are tiny, but each still has 2,048 fragments, so the tre
 The seeds 9300000000 to 9300000019 took 273 s before and 95 s after, with the same 2,698,844 actions. The second build also had thin LTO and `target-cpu=native`, which the first lacked. By the table, the code accounts for about 1.3 of that factor of 2.9; the parts were not timed alone.
 The rest of the profile is flat, and a third of it is the hashing and coding of stripes. A model of the erasure code would remove that, but the seeds would no longer test the real one.
 
+## A cache of pure functions
+
+**Problem.** A seed still took 5.0 s, and the release check had 12 core-hours for 20,000. All members of a run encode the same stripes and verify the same signatures, and each scan of the disks decodes every segment again.
+
+| Share of the samples of 30 seeds, as a part of the old total | Before | After | Change |
+|---|---|---|---|
+| `encode_stripe` | 14.1% | 3.5% | One encoding of all 2,048 fragments for all members |
+| Verification of fragments | 14.0% | 4.0% | A shard's check copies no fragment, and its root is cached |
+| `decode_stripe` and merges | 9.7% | 2.9% | The checker decodes a segment again only if one of its files or entries has changed |
+| The search for erased bodies | 5.0% | 0.3% | One pass over a file for all events, instead of one for each |
+| BLS | 6.1% | about 3% | Proofs of possession and descriptors are verified once |
+
+The seeds 9300000000 to 9300000029 took 218 s of CPU time before and 126 s after, both with thin LTO and `target-cpu=native`. The traces of the first 20 have equal digests, with `RUST_BACKTRACE=0`.
+With backtraces 13 differed, which looked like a change of the runs: a failed step of a resume prints its stack.
+
+| Option | Why not |
+|---|---|
+| A model of the erasure code | The seeds would no longer test the real one |
+| A Cargo feature for the cache | `--all-features` would put it into a server, where an attacker could find collisions of its 128-bit XXH3 keys |
+| Cache the verified fragments too | About 85 KB for each stripe and member, by calculation; not tried |
+| Chosen: a thread-local cache, which only `run_scenario` enables | A server pays one thread-local read for each call |
+
+The rest of the profile is flat: no function of the project has over 4%.
+
 ## The old stalls
 
 | Seed | Result | Cause |

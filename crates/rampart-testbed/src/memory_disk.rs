@@ -353,9 +353,10 @@ fn read_clamped(bytes: &[u8], offset: usize, length: usize) -> Vec<u8> {
 }
 
 fn write_extending(bytes: &mut Vec<u8>, offset: usize, new_bytes: &[u8]) {
-    let end = offset + new_bytes.len();
-    bytes.resize(end.max(bytes.len()), 0);
-    bytes[offset..end].copy_from_slice(new_bytes);
+    bytes.resize(offset.max(bytes.len()), 0);
+    let (overwriting, appended) = new_bytes.split_at(new_bytes.len().min(bytes.len() - offset));
+    bytes[offset..][..overwriting.len()].copy_from_slice(overwriting);
+    bytes.extend_from_slice(appended);
 }
 
 impl Disk for MemoryDisk {

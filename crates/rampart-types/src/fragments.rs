@@ -3,12 +3,13 @@
 //! A stripe is padded with zeros to a multiple of 16 KiB, and encoded in blocks, which bounds the
 //! encoder's memory. A fragment is the concatenation of one recovery shard of each block.
 
+use crate::memoization::{SMALL_RESULT_CAPACITY, is_cache_enabled, memoize};
 use crate::merkle::{MerkleFrontier, hash_pairs};
 use crate::{DECODING_FRAGMENT_COUNT, Digest, FRAGMENT_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::reed_solomon::engine::{DefaultEngine, Engine, ShardsRefMut};
 use commonware_cryptography::reed_solomon::rate::{LowRateDecoder, RateDecoder};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, rc::Rc};
 
 /// The bytes that the codec processes at once in each shard.
 const SYMBOL_BYTES: usize = 64;
@@ -16,6 +17,9 @@ const SYMBOL_BYTES: usize = 64;
 const PIECE_BYTES: usize = 1024;
 /// RFC 6962's domain tag of leaves.
 const LEAF_PREFIX: &[u8] = &[0];
+/// The limits on the encodings that the simulator caches, which take up to 640 KiB each.
+const MAX_CACHED_FRAGMENT_BYTES: usize = 4 * SYMBOL_BYTES;
+const CACHED_ENCODING_CAPACITY: usize = 256;
 const VALID_SIZES: &str = "the counts are constant, and each piece is a multiple of 64 bytes";
 
 /// Returns the length of each fragment of a stripe of `stripe_length` bytes.
@@ -43,6 +47,13 @@ pub struct VerifiedFragments {
     /// The ancestors of the fragments, and their children.
     nodes: Nodes,
     stripe_length: usize,
+}
+
+/// Some fragments of one stripe, and the Merkle tree over all.
+struct Encoding {
+    fragments: Vec<u8>,
+    /// From the leaves to the root.
+    levels: Vec<Vec<Digest>>,
 }
 
 /// Returns the nodes that a proof of the fragments `indexes` consists of, in ascending order.
@@ -97,16 +108,35 @@ fn extend_leaves(leaves: &mut Vec<Digest>, pieces: &[&[u8]]) {
 /// Returns the fragment root of the non-empty `stripe`, and its fragments with the strictly
 /// ascending `indexes`.
 pub fn encode_stripe(stripe: &[u8], indexes: &[u16]) -> (Digest, FragmentSet) {
-    encode_with_engine(stripe, indexes, DefaultEngine::new())
+    let encode = |indexes: &[u16]| encode_with_engine(stripe, indexes, DefaultEngine::new());
+    let length = compute_fragment_length(stripe.len());
+    if !is_cache_enabled() || length > MAX_CACHED_FRAGMENT_BYTES {
+        let Encoding { fragments, levels } = encode(indexes);
+        return append_proof(indexes, fragments, &levels);
+    }
+    let encode_all = || Rc::new(encode(&Vec::from_iter(0..FRAGMENT_COUNT as u16)));
+    let encoding = memoize(CACHED_ENCODING_CAPACITY, stripe, encode_all);
+    let get_fragment = |index: &u16| &encoding.fragments[usize::from(*index) * length..][..length];
+    let fragments: Vec<_> = indexes.iter().map(get_fragment).collect();
+    append_proof(indexes, fragments.concat(), &encoding.levels)
+}
+
+/// Returns the root of `levels`, and the set of the fragments `bytes` with `indexes`.
+fn append_proof(
+    indexes: &[u16],
+    mut bytes: Vec<u8>,
+    levels: &[Vec<Digest>],
+) -> (Digest, FragmentSet) {
+    for node in list_proof_nodes(indexes) {
+        let level = &levels[(FRAGMENT_COUNT.ilog2() - node.ilog2()) as usize];
+        bytes.extend(level[usize::from(node) - level.len()].0);
+    }
+    (levels[FRAGMENT_COUNT.ilog2() as usize][0], FragmentSet { indexes: indexes.to_vec(), bytes })
 }
 
 /// Computes the recovery shards of the library's `LowRateEncoder`, but hashes each group of
 /// [`DECODING_FRAGMENT_COUNT`] while it is in the CPU's L2 cache. That encoder needs 2 MiB for a block.
-fn encode_with_engine(
-    stripe: &[u8],
-    indexes: &[u16],
-    engine: impl Engine,
-) -> (Digest, FragmentSet) {
+fn encode_with_engine(stripe: &[u8], indexes: &[u16], engine: impl Engine) -> Encoding {
     const GROUP_SIZE: usize = DECODING_FRAGMENT_COUNT;
     let fragment_length = compute_fragment_length(stripe.len());
     let mut bytes = vec![0; indexes.len() * fragment_length];
@@ -135,14 +165,9 @@ fn encode_with_engine(
         }
     }
     let leaves = leaf_groups.concat();
-    let mut frontier = MerkleFrontier::default();
-    let mut levels = frontier.extend(&leaves);
+    let mut levels = MerkleFrontier::default().extend(&leaves);
     levels.insert(0, leaves);
-    for node in list_proof_nodes(indexes) {
-        let level = &levels[(FRAGMENT_COUNT.ilog2() - node.ilog2()) as usize];
-        bytes.extend(level[usize::from(node) - level.len()].0);
-    }
-    (frontier.compute_root(), FragmentSet { indexes: indexes.to_vec(), bytes })
+    Encoding { fragments: bytes, levels }
 }
 
 impl FragmentSet {
@@ -175,7 +200,14 @@ impl FragmentSet {
         stripe_length: usize,
         fragment_root: &Digest,
     ) -> Option<VerifiedFragments> {
-        self.compute_nodes(stripe_length).filter(|it| it.get_root() == *fragment_root)
+        self.split_fragments(stripe_length).filter(|it| it.get_root() == *fragment_root)
+    }
+
+    /// Returns whether [`Self::verify`] succeeds, and copies no fragment.
+    pub fn is_valid(&self, stripe_length: usize, fragment_root: &Digest) -> bool {
+        let compute_root = || Some(self.compute_nodes(stripe_length)?[0].1);
+        let input = (&self.indexes, &self.bytes, stripe_length);
+        memoize(SMALL_RESULT_CAPACITY, input, compute_root) == Some(*fragment_root)
     }
 
     /// Returns the fragments under the root and the padded stripe length that they imply, if that length
@@ -185,10 +217,17 @@ impl FragmentSet {
             self.bytes.len().checked_sub(Self::compute_proof_length(&self.indexes)?)?;
         let length = byte_count.checked_div(self.indexes.len())?;
         (length <= compute_fragment_length(max_stripe_length))
-            .then(|| self.compute_nodes(length * DECODING_FRAGMENT_COUNT))?
+            .then(|| self.split_fragments(length * DECODING_FRAGMENT_COUNT))?
     }
 
-    fn compute_nodes(&self, stripe_length: usize) -> Option<VerifiedFragments> {
+    fn split_fragments(&self, stripe_length: usize) -> Option<VerifiedFragments> {
+        let nodes = self.compute_nodes(stripe_length)?;
+        let fragments = self.bytes.chunks(compute_fragment_length(stripe_length));
+        let fragments = self.indexes.iter().copied().zip(fragments.map(<[u8]>::to_vec)).collect();
+        Some(VerifiedFragments { fragments, nodes, stripe_length })
+    }
+
+    fn compute_nodes(&self, stripe_length: usize) -> Option<Nodes> {
         let length = compute_fragment_length(stripe_length);
         let proof_length = Self::compute_proof_length(&self.indexes)?;
         let (fragments, proof) = self.bytes.split_at_checked(self.indexes.len() * length)?;
@@ -204,10 +243,7 @@ impl FragmentSet {
         let proof = proof.as_chunks().0.iter().copied().map(Digest);
         let proof = list_proof_nodes(&self.indexes).into_iter().zip(proof).collect();
         let leaves = self.indexes.iter().map(|index| FRAGMENT_COUNT as u16 + index).zip(leaves);
-        let nodes = compute_ancestors(leaves.collect(), proof);
-        let fragments =
-            self.indexes.iter().copied().zip(fragments.chunks(length).map(<[u8]>::to_vec));
-        Some(VerifiedFragments { fragments: fragments.collect(), nodes, stripe_length })
+        Some(compute_ancestors(leaves.collect(), proof))
     }
 }
 
@@ -253,6 +289,12 @@ impl VerifiedFragments {
         if self.fragments.len() < DECODING_FRAGMENT_COUNT {
             return None;
         }
+        let fragments = Vec::from_iter(self.fragments.iter().take(DECODING_FRAGMENT_COUNT));
+        let input = (fragments, self.stripe_length);
+        Some(memoize(CACHED_ENCODING_CAPACITY, input, || self.decode_first_fragments()))
+    }
+
+    fn decode_first_fragments(&self) -> Vec<u8> {
         // The codec treats each symbol alone, so one call decodes several blocks.
         let length = compute_fragment_length(self.stripe_length);
         let mut stripe = Vec::with_capacity(length * DECODING_FRAGMENT_COUNT);
@@ -281,7 +323,7 @@ impl VerifiedFragments {
             }
         }
         stripe.truncate(self.stripe_length);
-        Some(stripe)
+        stripe
     }
 }
 

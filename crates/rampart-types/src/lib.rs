@@ -21,6 +21,7 @@ mod federation;
 pub mod fragments;
 mod genesis;
 mod identifiers;
+pub mod memoization;
 pub mod merkle;
 mod parameter_hazards;
 mod parameters;

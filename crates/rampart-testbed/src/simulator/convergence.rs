@@ -44,6 +44,11 @@ struct Goal {
 
 /// Runs the faults of `scenario`, and then checks that the federation converges.
 pub fn run_scenario(scenario: Scenario) -> Result<RunSummary, Violation> {
+    rampart_types::memoization::run_with_cache(|| run_uncached_scenario(scenario))
+}
+
+/// Like [`run_scenario`], but every server computes all its results itself.
+pub fn run_uncached_scenario(scenario: Scenario) -> Result<RunSummary, Violation> {
     let (fault_duration, slow_servers) = (scenario.fault_duration, scenario.slow_servers.clone());
     let mut simulation = Simulation::new(scenario)?;
     if !simulation.scenario.phases.is_empty() {

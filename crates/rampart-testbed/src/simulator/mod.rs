@@ -5,6 +5,7 @@
 //! Faults come first; then [`Simulation::converge`] requires progress. A seed reproduces a run.
 
 mod attack_search;
+mod body_search;
 mod checker;
 mod command;
 mod control_load;
@@ -48,7 +49,7 @@ mod workload;
 pub use attack_search::{SearchArguments, run_search};
 pub use checker::{Checker, Violation};
 pub use command::{SimulateArguments, run_simulate};
-pub use convergence::{RunSummary, run_scenario};
+pub use convergence::{RunSummary, run_scenario, run_uncached_scenario};
 pub use fault::{CrashKind, Fault, FaultKind, MessageClass};
 pub use latency::{LatencyReport, measure_latency};
 pub use machines::MachineLayout;

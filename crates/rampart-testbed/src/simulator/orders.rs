@@ -1,11 +1,11 @@
 //! Random erasure orders, and the check that exactly the enacted bodies leave every disk (E3 to E5).
 
+use super::body_search::BodyFinder;
 use super::checker::Violation;
 use super::network::draw_exponential;
 use super::scenario::{choose, create_random};
 use super::simulation::Action;
 use super::{Scenario, Simulation};
-use memchr::memmem::Finder;
 use rampart_core::ledger::ServedLog;
 use rampart_storage::Disk;
 use rampart_types::crypto::{AccountSigner, verify_events};
@@ -46,15 +46,6 @@ impl Scenario {
         self.orders_per_second = choose(random, &[2.0, 5.0, 15.0]);
         self.with_erasure_policy(choose(random, &[0, 0, 1, 2]), choose(random, &[3, 1000, 1000]))
     }
-}
-
-/// Returns a searcher for each event of `entries` that has a body.
-fn build_body_finders<'a>(entries: &[&'a Entry]) -> Vec<Finder<'a>> {
-    // A stub has the same header, followed by a hash.
-    (entries.iter().filter_map(|it| it.get_event()))
-        .filter(|it| !it.is_stub() && it.get_body_length() >= 8)
-        .map(|it| Finder::new(it.as_bytes()))
-        .collect()
 }
 
 impl Simulation {
@@ -120,17 +111,16 @@ impl Simulation {
 
     /// Returns the name of a file of `server` that has the event of `entry` with its body.
     pub fn find_body_copy(&self, server: ServerIndex, entry: &Entry) -> Option<String> {
-        self.find_body_copies(server, &[entry])
+        self.find_body_copies(server, &BodyFinder::new(&[entry]))
     }
 
     /// Ignores `archived-*` files, which a server only reports.
-    fn find_body_copies(&self, server: ServerIndex, entries: &[&Entry]) -> Option<String> {
-        let finders = build_body_finders(entries);
+    fn find_body_copies(&self, server: ServerIndex, finder: &BodyFinder) -> Option<String> {
         let disk = self.get_disk(server);
         let has_body = |(name, length): &(String, u64)| {
             let bytes =
                 disk.open_file_read_only(name).and_then(|file| file.read_at(0, *length as usize));
-            bytes.is_ok_and(|bytes| finders.iter().any(|it| it.find(&bytes).is_some()))
+            bytes.is_ok_and(|bytes| finder.has_match(&bytes))
         };
         let mut files =
             disk.list_files().ok()?.into_iter().filter(|it| !it.0.starts_with("archived-"));
@@ -151,11 +141,10 @@ impl Simulation {
         self.record_messages();
         let first_index = self.get_sent_messages().len();
         self.run_for(self.scenario.consensus_config.round_interval * REPETITION_ROUND_COUNT)?;
-        let finders = build_body_finders(&self.list_erased_entries());
-        let has_body = |bytes: Vec<u8>| finders.iter().any(|it| it.find(&bytes).is_some());
+        let finder = BodyFinder::new(&self.list_erased_entries());
         let liars: ServerSet = (self.get_sent_messages()[first_index..].iter())
             .filter(|it| self.scenario.liars.contains_key(&it.sender))
-            .filter(|it| has_body(encode(&it.message)))
+            .filter(|it| finder.has_match(&encode(&it.message)))
             .map(|it| it.sender)
             .collect();
         liars.iter().for_each(|liar| self.stop_server(liar));
@@ -205,7 +194,7 @@ impl Simulation {
         if let Some(server) = servers.iter().find(|it| has_quorum && self.has_replaced_shard(*it)) {
             return Some(format!("server {server} removes the shards of replaced generations"));
         }
-        let erased_entries = self.list_erased_entries();
+        let finder = BodyFinder::new(&self.list_erased_entries());
         for server in servers.iter() {
             let log = self.get_log_reader(server)?.get_history_stores()?.log;
             let first = log.get_first_position();
@@ -222,7 +211,7 @@ impl Simulation {
                      {length:?} bytes; expected {expected_length}"
                 ));
             }
-            if let Some(name) = self.find_body_copies(server, &erased_entries) {
+            if let Some(name) = self.find_body_copies(server, &finder) {
                 return Some(format!("server {server} {BODY_REMOVAL_GOAL} {name}"));
             }
         }

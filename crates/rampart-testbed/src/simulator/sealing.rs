@@ -5,10 +5,13 @@ use super::switches::RETRY_ROUND_COUNT;
 use super::{Scenario, Simulation};
 use rampart_core::consensus::{Admission, ConsensusInput};
 use rampart_core::ledger::{control::RecordSubmitter, sealing::ShardStore};
-use rampart_storage::{DirectoryStore, LogReader};
+use rampart_storage::{DirectoryStore, Disk, LogReader};
 use rampart_types::fragments::VerifiedFragments;
-use rampart_types::{Entry, GENESIS_PROTOCOL_VERSION, Round, Seal, ServerIndex, ServerSet};
-use std::{ops::Range, sync::Arc};
+use rampart_types::memoization::{SMALL_RESULT_CAPACITY, memoize};
+use rampart_types::{
+    Entry, GENESIS_PROTOCOL_VERSION, Position, Round, Seal, ServerIndex, ServerSet,
+};
+use std::{io::ErrorKind, ops::Range, sync::Arc};
 
 /// The largest segments that the simulated storage does not scale down.
 const MAX_SMALL_SEGMENT_BYTES: u64 = 32 << 10;
@@ -133,15 +136,59 @@ impl Simulation {
 
     /// Returns whether the shards of `servers` decode to the entries of a segment.
     pub fn decode_segment(&self, servers: ServerSet, segment_index: u64) -> bool {
-        let mut entries = self.checker.get_entries()
-            [self.list_segments()[segment_index as usize].clone()]
-        .to_vec();
+        self.decode_entries(
+            servers,
+            segment_index,
+            self.list_segments()[segment_index as usize].clone(),
+        )
+    }
+
+    fn decode_entries(
+        &self,
+        servers: ServerSet,
+        segment_index: u64,
+        entry_indexes: Range<usize>,
+    ) -> bool {
+        let mut entries = self.checker.get_entries()[entry_indexes].to_vec();
         let policy = self.checker.get_control_state().get_body_policy();
         policy.drop_bodies(&mut entries);
         let generation =
             policy.find_generation(entries[0].position..=entries[entries.len() - 1].position);
-        let stripes: Vec<_> =
-            entries.chunks(self.scenario.parameters.stripe_entry_count as usize).collect();
+        let encode_entries = |entries: &[Entry]| {
+            let mut bytes = Vec::new();
+            entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
+            bytes
+        };
+        let stripes = entries.chunks(self.scenario.parameters.stripe_entry_count as usize);
+        let stripes: Vec<_> = stripes.map(encode_entries).collect();
+        // Each scan of the disks repeats this check, and most files are unchanged.
+        let read_files = |server| {
+            let disk = self.get_disk(server);
+            ["table", "shard"].map(|kind| {
+                let file =
+                    disk.open_file_read_only(&format!("{kind}-{segment_index}-{generation}"));
+                file.and_then(|it| it.read_at(0, usize::MAX)).map_err(|error| error.kind())
+            })
+        };
+        let files: Vec<_> = servers.iter().map(read_files).collect();
+        let decode = || self.decode_stripes(servers, (segment_index, generation), &stripes);
+        let is_comparable = |file: &Result<_, _>| matches!(file, Ok(_) | Err(ErrorKind::NotFound));
+        match files.as_flattened().iter().all(is_comparable) {
+            true => memoize(
+                SMALL_RESULT_CAPACITY,
+                (segment_index, generation, &stripes, &files),
+                decode,
+            ),
+            false => decode(),
+        }
+    }
+
+    fn decode_stripes(
+        &self,
+        servers: ServerSet,
+        (segment_index, generation): (u64, Position),
+        stripes: &[Vec<u8>],
+    ) -> bool {
         let mut fragments: Vec<Option<VerifiedFragments>> = vec![None; stripes.len()];
         let read_shard = |server| {
             let store = self.get_shard_store(server);
@@ -157,13 +204,8 @@ impl Simulation {
                 }
             }
         }
-        let encode_entries = |entries: &[Entry]| {
-            let mut bytes = Vec::new();
-            entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
-            bytes
-        };
         (fragments.iter().zip(stripes)).all(|(it, stripe)| {
-            it.as_ref().and_then(|it| it.decode_stripe()) == Some(encode_entries(stripe))
+            it.as_ref().and_then(|it| it.decode_stripe()).as_ref() == Some(stripe)
         })
     }
 
@@ -190,7 +232,10 @@ impl Simulation {
                 statuses.collect::<Vec<_>>()
             ));
         }
-        let index = (0..segment_count).find(|index| !self.decode_segment(servers, *index))?;
+        let segments = self.list_segments();
+        let is_decoded =
+            |index| self.decode_entries(servers, index, segments[index as usize].clone());
+        let index = (0..segment_count).find(|index| !is_decoded(*index))?;
         Some(format!("the shards of servers {servers:?} decode segment {index}"))
     }
 }

@@ -4,7 +4,7 @@ use crate::support::*;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, Fault, FaultKind, LastingFault, NetworkModel, Phase, PlantedBug, ROUND_INTERVAL,
-    Scenario, Simulation, Violation, measure_latency, run_scenario,
+    Scenario, Simulation, Violation, measure_latency, run_scenario, run_uncached_scenario,
 };
 use rampart_types::{Committee, ServerIndex};
 use rayon::prelude::*;
@@ -115,6 +115,14 @@ fn seed_reproduces_its_run() -> TestResult {
         assert_eq!(run_seed(seed)?, run_seed(seed)?);
     }
     assert_ne!(run_seed(0)?, run_seed(1)?);
+    Ok(())
+}
+
+#[test]
+fn the_result_cache_does_not_change_a_run_with_all_features() -> TestResult {
+    let scenario = Scenario::draw(910_010_250, None).with_drawn_features();
+    assert!(scenario.activates_latest_version);
+    assert_eq!(run_scenario(scenario.clone())?, run_uncached_scenario(scenario)?);
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! BLS12-381 with signatures in G1, in the IETF proof-of-possession ciphersuite.
 
 use super::InvalidShares;
+use crate::memoization::{SMALL_RESULT_CAPACITY, memoize};
 use crate::{BlsPublicKey, BlsSignature, COMPRESSED_SHARE_BYTES, ServerIndex, SignatureShare};
 use blst::{
     BLST_ERROR,
@@ -36,11 +37,14 @@ pub(super) fn prove_possession(key: &SecretKey) -> BlsSignature {
 
 /// Checks the proof of possession, and that `key` is in the subgroup and is not the identity.
 pub(super) fn verify_possession(key: &BlsPublicKey, proof: &BlsSignature) -> bool {
-    let (Ok(point), Ok(proof)) = (PublicKey::key_validate(&key.0), Signature::uncompress(&proof.0))
-    else {
-        return false;
-    };
-    proof.verify(true, &key.0, POSSESSION_TAG, &[], &point, false) == BLST_ERROR::BLST_SUCCESS
+    memoize(SMALL_RESULT_CAPACITY, (&key.0, &proof.0), || {
+        let (Ok(point), Ok(proof)) =
+            (PublicKey::key_validate(&key.0), Signature::uncompress(&proof.0))
+        else {
+            return false;
+        };
+        proof.verify(true, &key.0, POSSESSION_TAG, &[], &point, false) == BLST_ERROR::BLST_SUCCESS
+    })
 }
 
 /// Checks that `signature` is in the subgroup and signs `message`. `key` is not checked.
@@ -58,10 +62,12 @@ pub(super) fn verify_compressed(
     message: &[u8],
     key: &BlsPublicKey,
 ) -> bool {
-    match (Signature::uncompress(&signature.0), PublicKey::key_validate(&key.0)) {
-        (Ok(signature), Ok(key)) => verify_signature(&signature, message, &key),
-        _ => false,
-    }
+    memoize(SMALL_RESULT_CAPACITY, (&signature.0, message, &key.0), || {
+        match (Signature::uncompress(&signature.0), PublicKey::key_validate(&key.0)) {
+            (Ok(signature), Ok(key)) => verify_signature(&signature, message, &key),
+            _ => false,
+        }
+    })
 }
 
 /// Decodes and checks both `share` and `key`.

@@ -70,8 +70,27 @@ fn all_engines_compute_the_pinned_fragment_root() {
         expected.0.to_string(),
         "3ed5ea4424fe3d8c5b7e3e62a1eca5e35c6d094bd0ee72d773a42f65a187ea65"
     );
-    assert_eq!(encode_with_engine(&stripe, &[0, 1000], Scalar::new()), expected);
-    assert_eq!(encode_with_engine(&stripe, &[0, 1000], Naive::new()), expected);
+    let to_set = |it: Encoding| append_proof(&[0, 1000], it.fragments, &it.levels);
+    assert_eq!(to_set(encode_with_engine(&stripe, &[0, 1000], Scalar::new())), expected);
+    assert_eq!(to_set(encode_with_engine(&stripe, &[0, 1000], Naive::new())), expected);
+}
+
+#[test]
+fn the_cache_changes_no_result() {
+    let compute_results = || {
+        let mut results = Vec::new();
+        for (length, step) in [(1, 8), (700, 8), (700, 3), (40_000, 7), (700, 8), (70_000, 8)] {
+            let indexes = Vec::from_iter((0..FRAGMENT_COUNT as u16).step_by(step));
+            let (root, mut set) = encode_stripe(&create_stripe(length), &indexes);
+            assert!(set.is_valid(length, &root) && !set.is_valid(length, &Digest::default()));
+            let stripe = set.verify(length, &root).unwrap().decode_stripe();
+            results.push((root, set.clone(), stripe));
+            set.bytes[100] ^= 1;
+            assert!(!set.is_valid(length, &root));
+        }
+        results
+    };
+    assert!(crate::memoization::run_with_cache(compute_results) == compute_results());
 }
 
 #[test]

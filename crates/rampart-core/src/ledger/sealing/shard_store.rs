@@ -71,6 +71,11 @@ fn format_name(kind: &str, segment_index: u64, generation: Position) -> String {
     format!("{kind}-{segment_index}-{generation}")
 }
 
+/// Returns `None` unless `set` belongs to the stripe of `row`.
+fn check_stripe(set: FragmentSet, row: &StripeRow) -> Option<()> {
+    set.is_valid(row.byte_count as usize, &row.fragment_root).then_some(())
+}
+
 /// Returns the length of the fragments `indexes` of the stripe of `row`, with their proof.
 fn compute_stripe_length(indexes: &[u16], proof_length: usize, row: &StripeRow) -> usize {
     indexes.len() * compute_fragment_length(row.byte_count as usize) + proof_length
@@ -342,18 +347,29 @@ impl ShardReader {
         &self,
         row_indexes: Range<usize>,
     ) -> io::Result<Vec<Option<VerifiedFragments>>> {
+        self.map_stripes(row_indexes, |set, row| {
+            set.verify(row.byte_count as usize, &row.fragment_root)
+        })
+    }
+
+    /// Like [`Self::read_stripes`], but returns the results of `verify_stripe`.
+    fn map_stripes<T>(
+        &self,
+        row_indexes: Range<usize>,
+        verify_stripe: impl Fn(FragmentSet, &StripeRow) -> Option<T>,
+    ) -> io::Result<Vec<Option<T>>> {
         let stripes = &self.stripes[row_indexes];
         let Some((first, last)) = stripes.first().zip(stripes.last()) else {
             return Ok(Vec::new());
         };
         let base = first.1.start;
         let bytes = self.store.read_object(&self.name, base..last.1.end)?.unwrap_or_default();
-        let verify_stripe = |(row, offsets): &(StripeRow, Range<u64>)| {
+        let map_stripe = |(row, offsets): &(StripeRow, Range<u64>)| {
             let bytes =
                 bytes.get((offsets.start - base) as usize..(offsets.end - base) as usize)?;
-            self.verify_stripe(row, bytes.to_vec())
+            verify_stripe(FragmentSet::from_parts(self.indexes.clone(), bytes.to_vec()), row)
         };
-        Ok(stripes.iter().map(verify_stripe).collect())
+        Ok(stripes.iter().map(map_stripe).collect())
     }
 
     fn has_stripe(&self, row_index: usize) -> io::Result<bool> {
@@ -366,12 +382,8 @@ impl ShardReader {
         let Some((row, offsets)) = self.stripes.last() else { return Ok(false) };
         let bytes = self.store.read_object(&self.name, offsets.start..offsets.end + 1)?;
         let bytes = bytes.filter(|it| it.len() as u64 == offsets.end - offsets.start);
-        Ok(bytes.and_then(|it| self.verify_stripe(row, it)).is_some())
-    }
-
-    fn verify_stripe(&self, row: &StripeRow, bytes: Vec<u8>) -> Option<VerifiedFragments> {
-        FragmentSet::from_parts(self.indexes.clone(), bytes)
-            .verify(row.byte_count as usize, &row.fragment_root)
+        let set = bytes.map(|it| FragmentSet::from_parts(self.indexes.clone(), it));
+        Ok(set.and_then(|it| check_stripe(it, row)).is_some())
     }
 
     /// Reads the whole shard from the device, and returns whether every fragment is correct.
@@ -381,7 +393,7 @@ impl ShardReader {
             let end = self
                 .stripes
                 .partition_point(|(_, it)| it.start < offsets.start + VERIFIED_BYTES_PER_READ);
-            if self.read_stripes(start..end)?.iter().any(Option::is_none) {
+            if self.map_stripes(start..end, check_stripe)?.contains(&None) {
                 return Ok(false);
             }
             start = end;

@@ -13,6 +13,7 @@ pub use backend::{BackendName, SignatureBackend, UnsupportedBackend};
 
 use super::search::{find_invalid_indexes, split_range};
 use crate::Signature;
+use crate::memoization::{SMALL_RESULT_CAPACITY, memoize};
 use commonware_codec::{DecodeFixed, EncodeFixed};
 use commonware_cryptography_curve25519::signing;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -109,5 +110,7 @@ fn derive_coefficient_rng<const N: usize>(
 ///
 /// Anyone can sign for a small-order key, in its canonical or non-canonical encodings.
 pub fn is_strong_key(key: &[u8; 32]) -> bool {
-    CompressedEdwardsY(*key).decompress().is_some_and(|point| !point.is_small_order())
+    memoize(SMALL_RESULT_CAPACITY, key, || {
+        CompressedEdwardsY(*key).decompress().is_some_and(|point| !point.is_small_order())
+    })
 }
