@@ -207,6 +207,13 @@ impl Poller<'_> {
             let request = fetch_replacement(&upstreams.servers[index].client, &chain);
             replacement = timeout(POLL_TIMEOUT, request).await.unwrap_or(None);
         }
+        // The ledger drops a transition within a void log, so only its certificate can prove the resume.
+        if let Some((number, certificate)) = &replacement
+            && *number == chain.get_latest_configuration().number
+            && certificate.checkpoint.commit_index.get_epoch() > own_epoch
+        {
+            return self.raise_target(Box::new(certificate.clone())).await;
+        }
         let certificate = certificate.clone();
         let verify = move || {
             let certificate = replacement.as_ref().map_or(&certificate, |it| &it.1);

@@ -61,13 +61,13 @@ impl VoidTransition {
 }
 
 /// Returns the first transition of `upstream` that is of a later epoch than `chain` and replaces one
-/// of its transitions, as its predecessor's number and its unverified certificate.
+/// of its transitions or follows the last one, as its predecessor's number and its unverified certificate.
 pub(super) async fn fetch_replacement(
     upstream: &ServerClient,
     chain: &ConfigurationChain,
 ) -> Option<(ConfigurationNumber, CommitCertificate)> {
     let mut number = ConfigurationNumber(0);
-    while number < chain.get_latest_configuration().number {
+    while number <= chain.get_latest_configuration().number {
         let transitions = upstream.get_configurations(number).await.ok()?.body.configurations;
         transitions.first()?;
         for transition in transitions {

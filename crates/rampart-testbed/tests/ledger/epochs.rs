@@ -226,14 +226,3 @@ fn a_transition_of_a_later_epoch_is_not_stored_as_evidence() {
     let federation = deliver_later_transition();
     assert_eq!(federation.network.get_process(0).status.unreached_checkpoint, None);
 }
-
-/// A mirror needs that transition in order to verify its upstreams' certificates of the new epoch.
-#[test]
-#[should_panic(expected = "known issue fix-112")]
-fn a_transition_of_a_later_epoch_within_a_void_log_is_kept_or_halts_the_server() {
-    let federation = deliver_later_transition();
-    let process = federation.network.get_process(0);
-    let key = DayRecordKey::Transition(rampart_types::ConfigurationNumber(1));
-    let is_kept = process.log.read_day_record(key).unwrap().is_some_and(|it| !it.is_empty());
-    assert!(is_kept || process.halt_reason.is_some(), "known issue fix-112: it is dropped");
-}

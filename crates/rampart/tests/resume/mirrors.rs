@@ -91,6 +91,31 @@ fn a_mirror_halts_after_a_rollback_of_a_key_rotation_and_starts_anew_without_its
     }
 }
 
+#[test]
+fn mirrors_halt_after_a_rollback_and_a_key_rotation_within_their_void_logs() {
+    let mut cluster = TestCluster::start(4, 1);
+    let (mut mirror, mut downstream_mirror, void_receipt) = cluster.roll_back(|cluster| {
+        let mut mirror = TestMirror::start(cluster, &cluster.get_urls()[..3]);
+        let mut downstream_mirror = TestMirror::start(cluster, std::slice::from_ref(&mirror.url));
+        let [.., receipt] = [(); 40].map(|()| cluster.save_vote(0));
+        downstream_mirror.expect_entry(&receipt);
+        (mirror.process, downstream_mirror.process) = (None, None);
+        (mirror, downstream_mirror, receipt)
+    });
+    cluster.rotate_keys(3);
+    let receipt = cluster.save_vote(0);
+    assert!(receipt["entry"]["position"].as_u64() < void_receipt["entry"]["position"].as_u64());
+    // The second mirror learns of the resume from the first one, once that has the kept log.
+    for mirror in [&mut mirror, &mut downstream_mirror] {
+        mirror.restart();
+        assert_eq!(mirror.wait_for_cause("forked_log")["state"], "halted");
+        mirror.process = None;
+        fs::remove_dir_all(cluster.get_directory().join(&mirror.home).join("data")).unwrap();
+        mirror.restart();
+        mirror.expect_entry(&receipt);
+    }
+}
+
 #[tokio::test]
 async fn a_mirror_with_a_void_log_is_never_current_beside_a_frozen_upstream() {
     let mut cluster = TestCluster::start(4, 1);
