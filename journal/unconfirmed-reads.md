@@ -15,7 +15,7 @@ The server has the same inputs in both, so it gives the same reply. The first ru
 | Refuse until `current` | Nobody could read a federation that has lost its quorum |
 | Serve stubs instead of refusing | A client accepts a stub once all its servers have sent it, so applications would store stubs of bodies that nobody has erased |
 | Pass every refusal on from mirror to mirror | Two mirrors of each other would refuse for ever |
-| Refuse while unconfirmed and a download makes progress, here or on all connected upstreams (chosen) | A server that downloads a longer log serves no body, and one that cannot stays readable. [fix-113](bugs/fix-113-paused-server-serves-erased-body.md) is the time before that download |
+| Refuse while unconfirmed and a download makes progress, here or on all connected upstreams (chosen) | A server that downloads a longer log serves no body, and one that cannot stays readable. Reads wait for that download after a start or a [pause](bugs/fix-113-paused-server-serves-erased-body.md) |
 
 ## Confirmation
 

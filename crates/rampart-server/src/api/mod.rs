@@ -88,6 +88,7 @@ struct Api {
     /// The thread limit of the server's workers, which check signatures.
     worker_count: usize,
     started_at: tokio::time::Instant,
+    pause_detector: Mutex<order_gate::PauseDetector>,
     /// The earliest time at which a read may make the ledger check its chain.
     next_chain_check_at: Mutex<rampart_core::Timestamp>,
 }
@@ -127,6 +128,7 @@ pub async fn serve(
         refusal_pool: WorkerPool::new("api-refusal", Priority::Normal, 1)?,
 
         started_at: tokio::time::Instant::now(),
+        pause_detector: order_gate::PauseDetector::new().into(),
         next_chain_check_at: Mutex::default(),
         worker_count,
         limits,
@@ -145,7 +147,7 @@ pub async fn serve(
         control::resubmit_pending_events(&api).map(Ok),
         sync::relay_submissions(&api).map(Ok),
         api.handle.0.old_stripes.evict_idle_stripes().map(Ok),
-        order_gate::confirm_log(&api.handle).map(Ok),
+        order_gate::confirm_log(&api).map(Ok),
         admission::resolve_pending_events(&api, api.handle.subscribe_blocks()).map(Ok),
         quotas::measure_log(
             &api,

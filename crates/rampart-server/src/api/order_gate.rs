@@ -6,18 +6,42 @@ use rampart_core::{Timestamp, ledger::LedgerInput};
 use rampart_types::ERASURE_POLICY_PREFIX;
 use rampart_types::api::{ErrorCode, ErrorReply};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 /// The time after an approval from which no server may serve the body.
 const MAX_ORDER_DELAY: Duration = Duration::from_secs(60);
 /// The age at which a confirmation is renewed. It leaves the rest of the delay to a chain of mirrors.
 const CONFIRMATION_RENEWAL_AGE: Duration = Duration::from_secs(10);
-/// The time after a start for which a read waits for the first confirmation.
+/// The time after a start or a pause for which a read waits for the first confirmation.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
 /// It is shorter, because it also delays a federation that never sets a policy.
 const FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A longer time between two checks shows that the process was stopped or its machine suspended.
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(5);
+
+/// Finds the time since which the process has run without a pause, and so could reach its peers.
+pub(super) struct PauseDetector {
+    running_since: Timestamp,
+    checked_at: Timestamp,
+}
+
+impl PauseDetector {
+    pub fn new() -> Self {
+        let now = read_clock();
+        Self { running_since: now, checked_at: now }
+    }
+
+    /// Returns the time of the start or the end of the last pause. It must run at each `CHECK_INTERVAL`.
+    fn find_running_since(&mut self) -> Timestamp {
+        let now = read_clock();
+        if now >= std::mem::replace(&mut self.checked_at, now) + MIN_PAUSE_DURATION {
+            self.running_since = now;
+        }
+        self.running_since
+    }
+}
 
 /// Returns the latest time before which the served log has every order, as far as that is confirmed.
 pub(super) fn find_confirmed_time(handle: &ServerHandle) -> Option<Timestamp> {
@@ -35,10 +59,15 @@ fn is_confirmed_within(handle: &ServerHandle, max_age: Duration) -> bool {
 }
 
 /// Lets the members confirm the log whenever consensus has not proven it recently.
-pub(super) async fn confirm_log(handle: &ServerHandle) {
-    while !handle.uses_upstreams() {
+pub(super) async fn confirm_log(api: &Api) {
+    let handle = &api.handle;
+    loop {
         sleep(CHECK_INTERVAL).await;
-        if !is_confirmed_within(handle, CONFIRMATION_RENEWAL_AGE) && may_have_policy(handle) {
+        api.pause_detector.lock().find_running_since();
+        if !handle.uses_upstreams()
+            && !is_confirmed_within(handle, CONFIRMATION_RENEWAL_AGE)
+            && may_have_policy(handle)
+        {
             handle.0.inboxes.ledger.push(LedgerInput::CheckHeads.into());
         }
     }
@@ -66,7 +95,7 @@ pub(super) fn is_downloading_orders(handle: &ServerHandle) -> bool {
 /// Delays or refuses a read of bodies while the server is about to learn of the orders that it has
 /// missed. A server that no peer can update serves its stored log.
 pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
-    let (handle, requested_at) = (&api.handle, Instant::now());
+    let (handle, requested_at) = (&api.handle, read_clock());
     loop {
         let has_state = handle.get_control_state().is_some();
         if handle.get_halt_reason().is_some()
@@ -74,21 +103,23 @@ pub(super) async fn wait_for_orders(api: &Api) -> Result<(), ErrorReply> {
         {
             return Ok(());
         }
+        // The clock is read first, so that a pause after this line cannot pass the deadline.
+        let (now, running_since) = (read_clock(), api.pause_detector.lock().find_running_since());
         // The chain is read second, so that it includes all that the status confirms.
         let chain_confirmed_at = handle.get_ledger_status().chain_confirmed_at;
         let mut is_behind = is_downloading(handle);
         let deadline = if !has_state || may_have_policy(handle) {
             is_behind |= handle.0.upstreams.table.lock().are_upstreams_downloading();
-            api.started_at + FIRST_CONTACT_TIMEOUT
+            running_since + FIRST_CONTACT_TIMEOUT
         } else if check_chain(api, chain_confirmed_at) {
             return Ok(());
         } else if is_behind {
             // The answer queues behind the download's replies.
             requested_at + FIRST_CONTACT_TIMEOUT
         } else {
-            api.started_at + FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY
+            running_since + FIRST_CONTACT_TIMEOUT_WITHOUT_POLICY
         };
-        if Instant::now() >= deadline {
+        if now >= deadline {
             let message = "this server is downloading the log, which may have erasure orders";
             return match is_behind {
                 true => Err(ErrorReply::new(ErrorCode::Unavailable, message)),

@@ -10,6 +10,7 @@ use rampart_core::protocol::{DataRequest, LedgerMessage};
 use rampart_types::api::{EntryFilter, ErrorCode, JsonEntry, ReceiptError};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{BodyStatus, Entry, Event, EventKind, Nonce, Parameters, Position, encode};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -439,6 +440,39 @@ async fn a_returning_server_serves_no_body_before_it_has_the_orders_of_its_absen
     assert_eq!(page.unwrap().body.entries, [JsonEntry::from(&entry.to_stub())]);
 }
 
+#[tokio::test]
+async fn a_paused_server_or_mirror_serves_no_body_before_it_has_the_orders_of_its_pause() {
+    let mut cluster = start_cluster(7, 3_600_000);
+    let mut mirror = TestMirror::start(&cluster, &cluster.get_urls()[..1]);
+    let entry = cluster.save_events(&[cluster.sign_post()]).await.remove(0);
+    cluster.wait_for_position(3, entry.position).await;
+    mirror.wait_for_status("has the post", |status| status["committed_position"] == 1);
+    // A start without peers leaves both logs unconfirmed, which otherwise takes a pause of 60 s.
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.restart(3);
+    mirror.restart();
+    let urls = [cluster.get_url(3), mirror.url.clone()];
+    for url in &urls {
+        assert_eq!(wait_for_first_entry(url).await, JsonEntry::from(&entry));
+    }
+    cluster.pause(3);
+    mirror.process.as_mut().unwrap().send_signal(Signal::STOP);
+    let min_pause = tokio::time::sleep(Duration::from_secs(6));
+    (0..3).for_each(|server| cluster.start_server(server));
+    cluster.wait_until_current(&[0, 1, 2]);
+    cluster.order_erasure(entry.position);
+    min_pause.await;
+    let end_pauses = async {
+        // The requests wait in the sockets meanwhile.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.resume(3);
+        mirror.process.as_mut().unwrap().send_signal(Signal::CONT);
+    };
+    let reads = futures::future::join_all(urls.iter().map(|url| wait_for_first_entry(url)));
+    let (entries, ()) = tokio::join!(reads, end_pauses);
+    assert_eq!(entries, [(); 2].map(|()| JsonEntry::from(&entry.to_stub())));
+}
+
 /// Returns a post, and a stopped mirror that has it and lacks about a minute of its link's bytes.
 async fn create_lagging_mirror(cluster: &TestCluster) -> (Entry, TestMirror) {
     let upstream = start_slow_proxy(&cluster.get_url(0), &Default::default(), 20_000);
@@ -450,21 +484,21 @@ async fn create_lagging_mirror(cluster: &TestCluster) -> (Entry, TestMirror) {
     (entry, mirror)
 }
 
-async fn read_first_entry(mirror: &TestMirror) -> Result<JsonEntry, Option<ErrorCode>> {
-    let page = ServerClient::new(&mirror.url).unwrap().get_entries(Position(1), 1).await;
+async fn read_first_entry(url: &str) -> Result<JsonEntry, Option<ErrorCode>> {
+    let page = ServerClient::new(url).unwrap().get_entries(Position(1), 1).await;
     page.map(|mut page| page.body.entries.remove(0)).map_err(|error| error.get_code())
 }
 
-async fn wait_for_first_entry(mirror: &TestMirror) -> JsonEntry {
+async fn wait_for_first_entry(url: &str) -> JsonEntry {
     let repeat_read = async {
         loop {
-            match read_first_entry(mirror).await {
+            match read_first_entry(url).await {
                 Ok(entry) => return entry,
                 Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
             }
         }
     };
-    timeout(TIMEOUT, repeat_read).await.expect("the mirror serves position 1")
+    timeout(TIMEOUT, repeat_read).await.expect("the server serves position 1")
 }
 
 #[tokio::test]
@@ -473,7 +507,7 @@ async fn a_downloading_mirror_serves_its_log_unless_a_policy_was_set_in_its_abse
     let (entry, mut mirror) = create_lagging_mirror(&cluster).await;
     mirror.restart();
     mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
-    assert_eq!(wait_for_first_entry(&mirror).await, JsonEntry::from(&entry));
+    assert_eq!(wait_for_first_entry(&mirror.url).await, JsonEntry::from(&entry));
     assert!(mirror.wait_for_status("answers", Value::is_object)["catch_up_target"].is_u64());
     mirror.process = None;
 
@@ -490,7 +524,7 @@ async fn a_downloading_mirror_serves_its_log_unless_a_policy_was_set_in_its_abse
     cluster.order_erasure(entry.position);
     mirror.restart();
     mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
-    assert_eq!(read_first_entry(&mirror).await, Err(Some(ErrorCode::Unavailable)));
+    assert_eq!(read_first_entry(&mirror.url).await, Err(Some(ErrorCode::Unavailable)));
 }
 
 #[tokio::test]
@@ -502,7 +536,7 @@ async fn a_mirror_whose_download_has_lost_its_upstream_serves_its_stored_log() {
     mirror.restart();
     mirror.wait_for_status("downloads", |status| status["catch_up_target"].is_u64());
     cluster.kill(0);
-    assert_eq!(wait_for_first_entry(&mirror).await, JsonEntry::from(&entry));
+    assert_eq!(wait_for_first_entry(&mirror.url).await, JsonEntry::from(&entry));
 }
 
 #[tokio::test]
@@ -555,9 +589,9 @@ async fn a_server_that_downloads_an_order_sends_its_mirror_no_body_and_that_mirr
     let requests = [DataRequest::Entries, DataRequest::OldEntries, DataRequest::UnverifiedEntries];
     let codes = futures::future::join_all(requests.map(|it| request_sync(it(range)))).await;
     assert_eq!(codes, [Some(ErrorCode::Unavailable); 3]);
-    assert_eq!(read_first_entry(&mirror).await, Err(Some(ErrorCode::Unavailable)));
+    assert_eq!(read_first_entry(&mirror.url).await, Err(Some(ErrorCode::Unavailable)));
 
     // Neither can learn of the order any more.
     cluster.kill(0);
-    assert_eq!(wait_for_first_entry(&mirror).await, JsonEntry::from(&entry));
+    assert_eq!(wait_for_first_entry(&mirror.url).await, JsonEntry::from(&entry));
 }

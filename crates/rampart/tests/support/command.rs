@@ -112,6 +112,8 @@ impl RunningCommand {
 impl Drop for RunningCommand {
     fn drop(&mut self) {
         self.send_signal(Signal::TERM);
+        // A test can fail while the process is paused.
+        self.send_signal(Signal::CONT);
         self.child.wait().unwrap();
     }
 }
