@@ -18,3 +18,5 @@ The archived files have four formats and are often damaged. Searching for the st
 
 - A stopped server runs no code, and neither does a backup. A bucket's old versions are its owner's backup, which the server's credentials need not be able to delete.
 - A shard must match its seal, or it is useless for the other entries of its stripe. Only a quorum can seal a new generation, and only for an enacted order. So a local erasure cannot change it, and a voided order must be signed again by the policy's keys.
+
+`no_shard_reproduces_a_sealed_body_that_all_servers_have_erased_locally` is expected to fail.

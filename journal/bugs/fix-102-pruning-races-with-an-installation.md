@@ -4,5 +4,5 @@
 - **How it showed:** a returning server with segments to prune halted with `storage_error`, because `log-base.tmp` had vanished.
 - **Cause:** both write `log-base` through that temporary file, and only pruning held the lock of the log's maintenance.
 - **Fix:** the installation writes it under that lock too.
-- **Test:** none yet. The race needs two threads, and the simulated servers have one.
+- **Test:** `an_installation_waits_until_pruning_has_written_its_base`, which starts the installation on a second thread just before pruning renames that file.
 - **Cost:** none.

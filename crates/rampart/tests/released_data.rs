@@ -1,4 +1,4 @@
-//! A killed, pruned cluster of release 0.4.0, which `write_release_0_4_0.py` has written.
+//! The data of release 0.4.0, which `write_release_0_4_0.py` has written.
 
 mod support;
 
@@ -55,4 +55,19 @@ fn the_logs_the_shard_store_and_the_export_of_release_0_4_0_open_whole() {
         new_export["entry_count"].as_u64() > old_export["entry_count"].as_u64(),
         "{new_export}"
     );
+}
+
+#[test]
+fn a_joiner_whose_segments_release_0_4_0_has_joined_keeps_its_log() {
+    let mut cluster = TestCluster::extract("joiner-0.4.0.tar.xz");
+    let expected = fs::read_to_string(cluster.get_directory().join("entries.jsonl")).unwrap();
+    let (url, count) = (cluster.get_url(3), expected.lines().count());
+    for _ in 0..2 {
+        cluster.start_server(3);
+        let label = Probe::new(&cluster, 3).fetch_status().label;
+        assert!(label.committed_position.0 >= count as u64, "{label:?}");
+        let command = format!("tail --json --server {url} --from 1 --count {count}");
+        assert_eq!(run_rampart(cluster.get_directory(), &command).expect_success(), expected);
+        cluster.kill(3);
+    }
 }

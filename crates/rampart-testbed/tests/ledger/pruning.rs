@@ -1,5 +1,6 @@
 //! Pruning, old reads and shard repair (H3 to H5).
 
+mod installation;
 mod slow_transfers;
 
 use crate::federation::*;

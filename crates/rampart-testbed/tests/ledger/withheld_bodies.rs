@@ -9,6 +9,7 @@ use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{LedgerMessage, Payload};
 use rampart_storage::{Disk, initialize_data_directory, is_erasure_complete};
 use rampart_testbed::memory_disk::MemoryDisk;
+use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
     Entry, EntryContent, ErasureTarget, Event, EventKind, Position, Record, Signature, encode,
@@ -272,20 +273,30 @@ fn a_provisional_stub_gets_its_body_after_a_restart_once_a_peer_has_it() {
     assert!(!has_bytes(&federation, 0, &ACCEPTED_BODY));
 }
 
-#[test]
-fn an_archive_decodes_a_body_that_all_peers_have_pruned_after_an_undo() {
-    use rampart_types::api::{DiskLimit, PruningWait};
+/// Returns a federation that has sealed the event at [`POSITION`], and that event.
+fn seal_body() -> (TestFederation, Event) {
     let mut federation = TestFederation::start_with_stripes(4, 4, 16);
     federation.commit_votes(1, POSITION.0 as usize - 1);
     let [event, _] = sign_events(&federation);
     federation.commit(std::slice::from_ref(&event));
     federation.seal_segments(24);
-    set_erased(&mut federation, 0, &event, true);
+    (federation, event)
+}
+
+/// Lets all servers but the first prune [`POSITION`].
+fn prune_peers(federation: &mut TestFederation) {
     for server in 1..4 {
         federation.set_disk_limit(server, DiskLimit::Bytes(1));
         federation.wait_for_pruning(server, PruningWait::Retention);
         assert!(federation.get_log(server).get_first_position() > POSITION);
     }
+}
+
+#[test]
+fn an_archive_decodes_a_body_that_all_peers_have_pruned_after_an_undo() {
+    let (mut federation, event) = seal_body();
+    set_erased(&mut federation, 0, &event, true);
+    prune_peers(&mut federation);
     assert_eq!(is_stub(&federation, 0), Some(true));
     set_erased(&mut federation, 0, &event, false);
     federation.network.run_for(Duration::from_secs(30));
@@ -293,17 +304,21 @@ fn an_archive_decodes_a_body_that_all_peers_have_pruned_after_an_undo() {
 }
 
 #[test]
+#[should_panic(expected = "known issue doc-05")]
+fn no_shard_reproduces_a_sealed_body_that_all_servers_have_erased_locally() {
+    let (mut federation, event) = seal_body();
+    (0..4).for_each(|server| set_erased(&mut federation, server, &event, true));
+    assert!((0..4).all(|server| is_stub(&federation, server) == Some(true)), "control");
+    prune_peers(&mut federation);
+    set_erased(&mut federation, 0, &event, false);
+    federation.network.run_for(Duration::from_secs(30));
+    assert_eq!(is_stub(&federation, 0), Some(true), "known issue doc-05: the shards have the body");
+}
+
+#[test]
 fn a_backfill_decodes_a_body_that_the_only_and_nearest_archive_has_erased() {
-    use rampart_types::api::{DiskLimit, PruningWait};
-    let mut federation = TestFederation::start_with_stripes(4, 4, 16);
-    federation.commit_votes(1, POSITION.0 as usize - 1);
-    let [event, _] = sign_events(&federation);
-    federation.commit(std::slice::from_ref(&event));
-    federation.seal_segments(24);
-    for server in 1..4 {
-        federation.set_disk_limit(server, DiskLimit::Bytes(1));
-        federation.wait_for_pruning(server, PruningWait::Retention);
-    }
+    let (mut federation, event) = seal_body();
+    prune_peers(&mut federation);
     set_erased(&mut federation, 0, &event, true);
     federation.network.link_model = Box::new(|sender, recipient, _| {
         Some(Duration::from_millis(if sender + recipient == 1 { 2 } else { 40 }))

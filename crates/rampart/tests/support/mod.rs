@@ -89,7 +89,9 @@ impl TestCluster {
             config.api_listen_address = format_address(2 * server.index.0 + 1).parse().unwrap();
             config.peers.clone_from(&peers);
             home.write_config(&config).unwrap();
-            rampart_server::RollbackDetector::confirm_intact(&home).unwrap();
+            if home.get_data_directory().exists() {
+                rampart_server::RollbackDetector::confirm_intact(&home).unwrap();
+            }
             server.api_url = format!("http://{}", config.api_listen_address);
         }
         cluster.write().unwrap();
