@@ -49,13 +49,14 @@ fn lose_change(federation: &mut TestFederation, joiners: &[usize], options: &str
         fetch_status(federation, 0)["round"].as_u64() > Some(round + 60)
     });
     let position = fetch_status(federation, 0)["committed_position"].as_u64().unwrap();
+    let transition_count = fetch_status(federation, 0)["configuration_number"].as_u64().unwrap();
     federation.kill(0);
     joiners.iter().for_each(|index| federation.start_joiner(*index, ""));
     federation.pass_proposal(&[1, 2, 3], options);
     let others = [&FOUNDERS[1..], joiners].concat();
     for index in &others {
         wait_until("the home has the chain", || {
-            federation.get_home(*index).read_chain().unwrap().len() == 1
+            federation.get_home(*index).read_chain().unwrap().len() as u64 == transition_count + 1
         });
     }
     others.iter().for_each(|index| federation.kill(*index));
@@ -77,6 +78,10 @@ fn download_first_log(federation: &mut TestFederation, position: u64) {
 
 fn resume_first_log(federation: &mut TestFederation, position: u64) {
     download_first_log(federation, position);
+    resume_founders(federation, 0);
+}
+
+fn resume_founders(federation: &mut TestFederation, configuration_number: u32) {
     FOUNDERS.iter().for_each(|index| federation.kill(*index));
     FOUNDERS.iter().for_each(|index| _ = run_step(federation, *index, "export").expect_success());
     force_step(federation, 0, "plan").expect_success();
@@ -84,7 +89,7 @@ fn resume_first_log(federation: &mut TestFederation, position: u64) {
         FOUNDERS.iter().for_each(|it| _ = force_step(federation, *it, step).expect_success());
     }
     FOUNDERS.iter().for_each(|index| federation.start_server(*index));
-    federation.wait_for_members(&FOUNDERS, 0);
+    federation.wait_for_members(&FOUNDERS, configuration_number);
 }
 
 #[test]
@@ -193,6 +198,20 @@ fn a_resume_voids_an_addition_that_only_the_homes_know() {
     wait_until("the home has no transition", || {
         federation.get_home(1).read_chain().unwrap().is_empty()
     });
+}
+
+#[test]
+fn a_resume_voids_an_addition_that_only_the_homes_know_after_a_rotation() {
+    let mut federation = start_federation(5);
+    federation.rotate_keys(&[1]);
+    federation.wait_for_members(&FOUNDERS, 1);
+    let position = lose_change(&mut federation, &[4], &format_additions(&[4]));
+    download_first_log(&mut federation, position);
+    wait_until("the founders have their coin shares", || {
+        (FOUNDERS.iter())
+            .all(|it| federation.get_home(*it).get_data_directory().join("coin-1").exists())
+    });
+    resume_founders(&mut federation, 1);
 }
 
 #[test]

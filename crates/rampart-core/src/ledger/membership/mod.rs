@@ -351,7 +351,8 @@ impl Membership {
         if latest.number > number
             && latest.committee_digest != state.get_configuration().committee_digest
         {
-            return;
+            // If no log has that change any more, the resume needs this state's coin share.
+            return self.poll_coins(state, false, writer, effects);
         }
         self.create_member(&*keyring, state, effects);
         self.poll_coins(state, !situation.is_lagging, writer, effects);
