@@ -95,6 +95,8 @@ pub(crate) struct SharedState {
     /// Notified when consensus has started the DAG of another configuration.
     pub dag_replaced: Notify,
     head: watch::Sender<ServedHead>,
+    /// The control state of the empty log.
+    genesis_state: std::sync::OnceLock<Arc<ControlState>>,
     blocks: broadcast::Sender<Arc<CertifiedBlock>>,
     commits: broadcast::Sender<OrderedBatches>,
     registry: Mutex<Registry>,
@@ -148,6 +150,7 @@ impl ServerHandle {
                 keyring,
                 parameters: Mutex::default(),
                 dag_replaced: Notify::new(),
+                genesis_state: Default::default(),
                 head: watch::Sender::new(ServedHead { certificate, ..ServedHead::default() }),
                 blocks: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
                 commits: broadcast::Sender::new(MAX_UNREAD_BLOCK_COUNT),
@@ -238,14 +241,15 @@ impl ServerHandle {
         &self,
         certificate: Option<&CommitCertificate>,
     ) -> Option<Arc<ControlState>> {
-        let (state, head) = (self.get_control_state()?, self.0.log_reader.get_head());
-        let is_covered = match (head, certificate) {
-            (Some(head), Some(certificate)) => {
-                head.certificate.checkpoint == certificate.checkpoint
-                    && state.is_certified_by(&head)
-            }
-            (head, _) => head.is_none(),
+        let state = self.get_control_state()?;
+        let Some(certificate) = certificate else {
+            // The ledger publishes the state of its first block or snapshot before that is served.
+            let create_state = || ControlState::new(&self.get_federation().genesis);
+            return Some(self.0.genesis_state.get_or_init(create_state).clone());
         };
+        let is_covered = self.0.log_reader.get_head().is_some_and(|head| {
+            head.certificate.checkpoint == certificate.checkpoint && state.is_certified_by(&head)
+        });
         is_covered.then_some(state)
     }
 
@@ -424,5 +428,34 @@ impl ServerHandle {
         });
         // An error means that nobody subscribes.
         let _ = self.0.blocks.send(served.block);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rampart_storage::{AccountFile, FileDisk, initialize_data_directory, open_storage};
+    use rampart_types::crypto::{FederationVerifier, deal_federation};
+    use rand::SeedableRng;
+
+    #[tokio::test]
+    async fn the_view_of_an_empty_log_has_no_state_that_the_ledger_is_installing() {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let [genesis, later_genesis] =
+            [4, 5].map(|count| deal_federation(count, Default::default(), None, rng).0);
+        let federation = Arc::new(Federation::new(genesis).unwrap());
+        let verifier = Arc::new(FederationVerifier::new(federation.clone()).unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        initialize_data_directory(&*disk).unwrap();
+        let accounts = AccountFile::default();
+        let storage = open_storage(disk, &federation, accounts, &[1; 32], 0, Default::default());
+        let (context, reader) =
+            (Context::for_non_member(federation, verifier), storage.unwrap().log_reader);
+        let handle =
+            ServerHandle::new(context, None, Config::default(), reader, Health::default()).unwrap();
+        handle.publish_control_state(ControlState::new(&later_genesis));
+        let state = handle.get_view().control_state.unwrap();
+        assert_eq!(state.get_configuration().members.len(), 4);
     }
 }
