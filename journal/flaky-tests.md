@@ -20,7 +20,7 @@ had a load average of 40 to 300 from other work.
 | `edge_case_signatures` | 1 of about 40 on 32 cores; 1 of 5 with pauses of up to 2 s | A server that is 16 rounds behind answers `unavailable`, as documented. With rounds of 5 ms that takes a pause of 80 ms | The helpers that submit to one server retry on that code, as clients do |
 | `commits_a_wiped_server_and_a_mirror` | 1 of 2 | It asked a restarted server that did not listen yet | It waits until that server is `current` |
 | `members_report_a_missing_vote` | 1 of 2 | The membership summary is sampled, and was older than the cause | It waits for a summary with a reason |
-| `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | None yet: [flaky-02](bugs/flaky-02-entries-outrun-the-snapshot.md) |
+| `a_wiped_server_joins_from_a_snapshot` | 1 of 3 on a saturated machine | Its log of 1 MB can arrive before the two round trips that find the newest seal | [The download waits for that search](bugs/flaky-02-entries-outrun-the-snapshot.md) |
 | `partial-batches.toml` | 12 of 14 in a development build on two cores | Rounds slowed down to 500 ms for a backlog that did not exist: see below | [A backlog at most doubles the interval](bugs/pacing-01-one-long-round-expires-a-batch.md). 4 of 4 runs then refused nothing, with a p99 of 1.4 to 1.6 s |
 | `a_receipt_beyond_a_rolled_back_log` | Twice at a load average of 250 | It waits for 12 rounds, and proposals pause `gc_depth` rounds after the last certificate | It waits for those rounds or for the pause, whichever comes first, and now also for the cause after the restart. It passes with a delay of 8 s before that restart |
 | `up_and_down_refuse_invalid_arguments` | Always, beside six reserved blocks of ports | `cluster up --servers 1024` searched for 2,048 consecutive ports before it checked the memory, and other tests' clusters left none | The command searches last. The test reserves such blocks itself |

@@ -534,7 +534,7 @@ impl Ledger {
             effects.schedule_poll(effects.now);
         }
         history.poll((log, self.membership.get_directory()), joining, sources, effects);
-        if self.joining.needs_next_entries() {
+        if self.joining.needs_next_entries(&self.catch_up) {
             self.catch_up.send_requests(&self.log, &mut self.sources, &mut self.effects)?;
         }
         self.sources.send_requests(&mut self.effects);

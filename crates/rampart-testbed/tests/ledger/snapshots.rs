@@ -645,9 +645,8 @@ fn join_with_manifest_delay(delay: Option<Duration>) -> Position {
 }
 
 #[test]
-#[should_panic(expected = "known issue flaky-02")]
 fn an_empty_server_waits_for_a_late_offer_of_a_snapshot_but_not_for_a_missing_one() {
     assert_eq!(join_with_manifest_delay(None), Position(1), "control");
     let first_position = join_with_manifest_delay(Some(Duration::from_millis(800)));
-    assert!(first_position > Position(1), "known issue flaky-02: it has downloaded all entries");
+    assert!(first_position > Position(1), "it has downloaded all entries");
 }

@@ -80,6 +80,10 @@ pub(super) struct Joiner {
     request_timeout: Duration,
     probe: Option<Probe>,
     next_probe_at: Timestamp,
+    /// The probes since the start, repetitions included.
+    probe_count: u64,
+    /// Whether the log was empty at the first probe, and may lack [`KEPT_SNAPSHOT_COUNT`] segments.
+    expects_offer: bool,
     /// The commit whose newest seal is known.
     probed_index: CommitIndex,
     offer: Option<Offer>,
@@ -108,6 +112,8 @@ impl Joiner {
             request_timeout: config.request_timeout,
             probe: None,
             next_probe_at: Timestamp::ZERO,
+            probe_count: 0,
+            expects_offer: false,
             probed_index: CommitIndex(0),
             offer: None,
             download: None,
@@ -125,6 +131,12 @@ impl Joiner {
     /// Returns the progress of the snapshot that is to be installed, until its chunks are loaded.
     pub fn get_progress(&self) -> Option<SnapshotDownload> {
         self.download.as_ref().filter(|it| it.is_joining).map(ChunkDownload::get_progress)
+    }
+
+    /// Returns whether the first probe may still bring a snapshot that replaces all requested entries.
+    /// Its repetition ends that, so silent peers delay the download only once.
+    pub fn is_awaiting_offer(&self) -> bool {
+        self.expects_offer && self.probe.is_some() && self.probe_count == 1
     }
 
     /// Makes the next poll read the newest sealed snapshot, unless a download is running.
@@ -219,6 +231,11 @@ impl Joiner {
             MIN_GAP_SEGMENT_COUNT * min_segment_length
         };
         self.is_far_behind = target.is_some_and(|it| it.log_size >= log_size + min_gap);
+        if self.probe_count == 0 {
+            let min_log_size = Position(KEPT_SNAPSHOT_COUNT.saturating_mul(min_segment_length));
+            self.expects_offer =
+                log_size == Position(0) && target.is_some_and(|it| it.log_size >= min_log_size);
+        }
         self.awaited_target =
             (self.awaited_target.filter(|it| target.is_some() && it.0 > log_size))
                 .or(target.map(|it| (it.log_size, effects.now)));
@@ -296,6 +313,7 @@ impl Joiner {
             && effects.check_deadline(self.next_probe_at)
         {
             self.next_probe_at = effects.now + self.request_timeout * PROBE_TIMEOUT_COUNT;
+            self.probe_count += 1;
             if !matches!(self.probe, Some(Probe::State(_))) {
                 self.probe = Some(Probe::State(target_index));
             }

@@ -85,9 +85,11 @@ impl Joining {
     }
 
     /// Returns whether the entries after the stored log are needed. They are not while a snapshot
-    /// is being downloaded.
-    pub fn needs_next_entries(&self) -> bool {
+    /// is being downloaded. While one is expected, only the first few are, whose round trip overlaps
+    /// that of the probe.
+    pub fn needs_next_entries(&self, catch_up: &CatchUp) -> bool {
         self.joiner.get_progress().is_none()
+            && !(self.joiner.is_awaiting_offer() && catch_up.has_verified_entries())
     }
 
     /// Returns whether catch-up has a gap that a snapshot might replace.

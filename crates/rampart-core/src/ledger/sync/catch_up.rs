@@ -91,6 +91,11 @@ impl CatchUp {
         self.download.as_ref().map(Download::get_end)
     }
 
+    /// Returns whether a download runs, and follows at least one verified or stored entry.
+    pub fn has_verified_entries(&self) -> bool {
+        self.download.as_ref().is_some_and(|it| it.get_verified_size() > Position(0))
+    }
+
     pub fn raise_target(&mut self, certificate: Box<CommitCertificate>, sources: &mut Sources) {
         if Some(certificate.checkpoint.commit_index) > self.get_target_index() {
             if self.target.is_some() {
