@@ -2,6 +2,7 @@
 //!
 //! The chain runs ahead of the log, because a certificate of later members verifies only under it.
 
+mod fork_search;
 mod rollback;
 
 pub use rollback::remove_transitions;
@@ -15,7 +16,8 @@ use crate::protocol::{DataRequest, LedgerMessage, LogChunk};
 use crate::{Context, Timestamp};
 use rampart_types::{
     CertifiedState, ChainError, ChainVerifier, Checkpoint, CommitCertificate, CommitIndex,
-    Configuration, ConfigurationChain, ConfigurationNumber, ServerIndex, Transition, encode,
+    Configuration, ConfigurationChain, ConfigurationNumber, Digest, ServerIndex, Transition,
+    encode,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -79,6 +81,8 @@ pub(super) struct ChainFetcher {
     next_check_at: Timestamp,
     /// When each peer that has shown a certificate of unknown members was last asked.
     requested_at: BTreeMap<ServerIndex, Timestamp>,
+    /// The `committee_digest` of each such peer's last certificate of unknown members.
+    unknown_committees: BTreeMap<ServerIndex, Digest>,
     /// The head when it last advanced, and when the next unreached transition is sent to all peers.
     stall: (CommitIndex, Timestamp),
     /// Whether a download has stalled before the last handover, which the log has not reached since.
@@ -103,6 +107,7 @@ impl ChainFetcher {
             checked_count: 0,
             next_check_at,
             requested_at,
+            unknown_committees: BTreeMap::new(),
             stall,
             lacks_current_source: false,
             rollback_search: Default::default(),
@@ -213,6 +218,7 @@ impl ChainFetcher {
                 .get(&sender)
                 .is_none_or(|time| *time + self.request_timeout <= effects.now)
         {
+            self.unknown_committees.insert(sender, checkpoint.committee_digest);
             self.request_transition(sender, effects);
         }
         is_known

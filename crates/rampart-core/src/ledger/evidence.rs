@@ -14,8 +14,8 @@ use crate::protocol::{ForkProof, LedgerMessage, LedgerReport};
 use crate::{Context, Timestamp};
 use rampart_types::api::EvidenceOutcome;
 use rampart_types::{
-    Checkpoint, CommitCertificate, CommitIndex, ConfigurationChain, Digest, Epoch, Position,
-    ServerIndex, ServerSet, encode,
+    Checkpoint, CommitCertificate, CommitIndex, ConfigurationChain, ConfigurationNumber, Digest,
+    Epoch, Position, ServerIndex, ServerSet, Transition, encode,
 };
 use std::time::Duration;
 
@@ -133,6 +133,7 @@ impl EvidenceTracker {
         effects: &mut Effects,
     ) -> Result<(), HaltReason> {
         let is_new = self.pending.as_ref().is_none_or(|it| it.checkpoint != certificate.checkpoint)
+            && chain.has_committee(&certificate.checkpoint.committee_digest)
             && self.limiter.admit_message(sender, effects.now)
             && match assess_certificate(log, &certificate) {
                 EvidenceOutcome::Consistent | EvidenceOutcome::Outdated => false,
@@ -143,11 +144,45 @@ impl EvidenceTracker {
                 }
                 EvidenceOutcome::Conflicting => true,
             };
-        let (verifier, statement) = (&self.context.verifier, certificate.to_statement());
-        if is_new && verifier.verify_quorum(&statement, &certificate.quorum).is_ok() {
+        if is_new && self.is_authentic(&certificate) {
             self.handle_certificate(log, certificate, effects)?;
         }
         Ok(())
+    }
+
+    /// Takes the unverified `certificate` of a peer's transition that the log lacks. Unlike a peer's
+    /// other certificates, it is also compared at a pruned position.
+    pub fn handle_other_transition(
+        &mut self,
+        (log, chain): (&mut Log, &ConfigurationChain),
+        sender: ServerIndex,
+        certificate: CommitCertificate,
+        effects: &mut Effects,
+    ) -> Result<(), HaltReason> {
+        let commit_index = certificate.checkpoint.commit_index;
+        // A member gets a proof from the other branch, which it can pass on.
+        let halts_mirror = self.is_mirror && follows_handover(log, chain, &certificate.checkpoint);
+        if !halts_mirror && !needs_stripe(log, &certificate) {
+            return self.handle_message((log, chain), sender, certificate, effects);
+        }
+        if !chain.has_committee(&certificate.checkpoint.committee_digest)
+            || !self.limiter.admit_message(sender, effects.now)
+            || !self.is_authentic(&certificate)
+        {
+            return Ok(());
+        }
+        if halts_mirror {
+            let position = log.get_head().log_size;
+            return Err(HaltReason::Fork { commit_index, position, proof: None });
+        }
+        self.handle_presented_certificate(log, certificate, effects)
+    }
+
+    fn is_authentic(&self, certificate: &CommitCertificate) -> bool {
+        self.context
+            .verifier
+            .verify_quorum(&certificate.to_statement(), &certificate.quorum)
+            .is_ok()
     }
 
     /// Takes a client's verified `certificate`. Fails if the stored entries contradict it.
@@ -239,6 +274,20 @@ pub(crate) fn is_root_pruned(store: &dyn LedgerStore, checkpoint: Checkpoint) ->
     let log_size = store.get_head().map(|head| head.certificate.checkpoint.log_size);
     (Position(1)..=log_size.unwrap_or_default()).contains(&checkpoint.log_size)
         && matches!(store.read_root(checkpoint.log_size), Err(StoreError::Pruned(_)))
+}
+
+/// Returns whether `checkpoint` is of this epoch and beyond `log`, although that has replaced its signers.
+fn follows_handover(log: &Log, chain: &ConfigurationChain, checkpoint: &Checkpoint) -> bool {
+    let log_size = log.get_head().log_size;
+    let is_reached_handover = |it: &Transition| {
+        let Checkpoint { committee_digest, log_size: final_size, .. } = it.certificate.checkpoint;
+        it.change.dealings_digest.is_some()
+            && committee_digest == checkpoint.committee_digest
+            && final_size <= log_size
+    };
+    checkpoint.commit_index.get_epoch() == log.get_epoch()
+        && checkpoint.log_size > log_size
+        && chain.list_transitions_after(ConfigurationNumber(0)).iter().any(is_reached_handover)
 }
 
 /// Returns whether [`PrunedCertificates`] must compare the root of `certificate`.

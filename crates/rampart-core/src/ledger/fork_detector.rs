@@ -5,7 +5,7 @@ use super::log::{Log, ignore_read_error};
 use super::{HaltReason, ServedLog, StoreError};
 use crate::protocol::{ForkProof, LedgerMessage, LogPrefix, PrefixProof};
 use crate::{Context, LinkEvent, Timestamp};
-use rampart_types::{CommitCertificate, Position, ServerIndex, ServerSet};
+use rampart_types::{CommitCertificate, Federation, Position, ServerIndex, ServerSet};
 use std::{collections::BTreeMap, time::Duration};
 
 /// After a fork, the next peer in turn gets the proof and the head at this interval, because a link
@@ -131,7 +131,7 @@ impl ForkDetector {
         let Some(head) = log.store.get_head() else { return Ok(()) };
         let peer_log = LogPrefix::from(certificate.checkpoint);
         self.check_fork_proof(ForkProof::Order([head.certificate, certificate]))?;
-        if let Some(message) = prove_difference(&*log.store, peer_log) {
+        if let Some(message) = prove_difference(&*log.store, &self.context.federation, peer_log) {
             effects.send(peer, message);
         }
         Ok(())
@@ -172,13 +172,21 @@ impl ForkDetector {
 }
 
 /// Returns the proof of this log's root at the shorter of the two sizes, unless `peer_log` is a
-/// prefix of this log.
+/// prefix of this log. A pruned log has only the roots at the ends of its stripes. The peer then gets the
+/// last of those, so that it finds an earlier fork before a snapshot replaces its branch.
 pub(super) fn prove_difference(
     store: &(impl ServedLog + ?Sized),
+    federation: &Federation,
     peer_log: LogPrefix,
 ) -> Option<LedgerMessage> {
     let size = peer_log.size.min(store.get_head()?.certificate.checkpoint.log_size);
-    let proof = ignore_read_error(prove_prefix(store, size)).flatten()?;
+    let result = match prove_prefix(store, size) {
+        Err(StoreError::Pruned(_)) => {
+            prove_prefix(store, size - size.0 % federation.get_parameters().stripe_entry_count)
+        }
+        result => result,
+    };
+    let proof = ignore_read_error(result).flatten()?;
     (proof.prefix != peer_log).then(|| LedgerMessage::PrefixProof(Box::new(proof)))
 }
 

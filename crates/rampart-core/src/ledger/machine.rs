@@ -2,7 +2,7 @@
 
 mod members;
 
-use super::chain::{ChainFetcher, is_skipped_by};
+use super::chain::ChainFetcher;
 use super::control::read_control_state;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
@@ -316,6 +316,11 @@ impl Ledger {
             _ => {}
         }
         let is_forked = self.fork_detector.is_fork_proven();
+        if let LedgerMessage::Unavailable(DataRequest::Transition(number)) = message
+            && !is_forked
+        {
+            self.chain.request_previous_transition(sender, number, effects);
+        }
         match message {
             LedgerMessage::DayShare { .. }
             | LedgerMessage::Evidence(_)
@@ -371,26 +376,7 @@ impl Ledger {
             LedgerMessage::DayProof { day, proof } => {
                 self.missing_proofs.handle_proof(sender, day, &proof.0, sources, effects);
             }
-            LedgerMessage::Transition(transition) if is_skipped_by(&self.log, &transition) => {
-                if !is_forked {
-                    let stored = (&self.log, &**self.chain.get_chain());
-                    self.evidence.handle_message(
-                        stored,
-                        sender,
-                        transition.certificate,
-                        effects,
-                    )?;
-                }
-            }
-            LedgerMessage::Transition(transition) => {
-                self.chain.handle_transition(
-                    &mut *self.log.store,
-                    (sender, *transition),
-                    sources,
-                    effects,
-                )?;
-                self.publish_chain();
-            }
+            LedgerMessage::Transition(transition) => self.handle_transition(sender, &transition)?,
             LedgerMessage::Record(payload) => {
                 self.membership.handle_record(&self.log, sender, payload, effects)
             }
@@ -616,6 +602,10 @@ impl Ledger {
     }
 
     fn halt(&mut self, reason: HaltReason) {
+        let reason = (reason.get_fork_proof())
+            .and_then(|proof| self.chain.prove_fork_by_common_members(&*self.log.store, proof))
+            .and_then(|proof| HaltReason::from_fork_proof(proof, self.log.get_epoch()))
+            .unwrap_or(reason);
         if self.fork_detector.is_fork_proven() {
             // The stored proof stays, and a peer of the other branch must not end the transfers.
             if !matches!(reason, HaltReason::Store(_)) {

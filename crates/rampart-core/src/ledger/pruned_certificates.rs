@@ -34,9 +34,11 @@ impl PrunedCertificates {
         Ok(Self(certificates))
     }
 
-    /// Returns the presented and the conflicting certificates.
-    pub fn into_evidence(self) -> impl Iterator<Item = CommitCertificate> {
-        self.0.into_iter().filter(|it| it.evidence_epoch.is_some()).map(|it| it.certificate)
+    /// Returns the certificates that a resume must keep, the replaced heads last. Their entries have
+    /// receipts, and are of another branch unless a comparison shows otherwise.
+    pub fn into_evidence(mut self) -> impl Iterator<Item = CommitCertificate> {
+        self.0.sort_by_key(|it| it.evidence_epoch.is_none());
+        self.0.into_iter().map(|it| it.certificate)
     }
 
     /// Returns the last position at which this disk may hold entries of another branch. A certificate

@@ -6,18 +6,26 @@ use super::participant::Participant;
 use super::{ResumeHost, ResumeStore};
 use crate::ledger::{HaltReason, PrunedCertificates, is_root_pruned, read_stored_evidence};
 use anyhow::Result;
-use rampart_types::CommitCertificate;
+use rampart_types::{CommitCertificate, Epoch};
 
 /// The two certificates of a fork, and a presented or pruned one. Release 0.4.0 reads no more.
 pub(super) const MAX_EVIDENCE_COUNT: usize = 3;
+
+fn get_linked_epoch(participant: &Participant) -> Epoch {
+    participant.epochs.followed_epoch.unwrap_or(participant.epochs.epoch)
+}
+
+/// Returns whether the server has stored a halt, so that its evidence may be a proven conflict.
+pub(super) fn has_halted(participant: &Participant, store: &dyn ResumeStore) -> Result<bool> {
+    Ok(HaltReason::read_record(store, get_linked_epoch(participant))?.is_some())
+}
 
 /// Returns the certificates that the server has stored beside its log.
 pub(super) fn read_own_evidence(
     participant: &Participant,
     store: &dyn ResumeStore,
 ) -> Result<Vec<CommitCertificate>> {
-    let epochs = participant.epochs;
-    let linked_epoch = epochs.followed_epoch.unwrap_or(epochs.epoch);
+    let linked_epoch = get_linked_epoch(participant);
     let halt = HaltReason::read_record(store, linked_epoch)?;
     let proof = halt.as_ref().and_then(HaltReason::get_fork_proof);
     let forked = proof.into_iter().flat_map(|proof| proof.get_certificates()).cloned();

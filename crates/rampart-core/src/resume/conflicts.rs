@@ -94,6 +94,8 @@ fn format_list(reasons: &[String]) -> String {
 /// The reasons against one plan.
 pub(super) struct PlanConflicts {
     planned: Checkpoint,
+    /// Whether this server's own evidence at a pruned position gives only a warning.
+    pub accepts_uncompared_evidence: bool,
     messages: Vec<String>,
     warnings: Vec<String>,
 }
@@ -104,7 +106,12 @@ pub(super) type PrefixCheck<'a> = &'a dyn Fn(Checkpoint) -> Result<bool, StoreEr
 
 impl PlanConflicts {
     pub fn new(planned: Checkpoint) -> Self {
-        Self { planned, messages: Vec::new(), warnings: Vec::new() }
+        Self {
+            planned,
+            accepts_uncompared_evidence: false,
+            messages: Vec::new(),
+            warnings: Vec::new(),
+        }
     }
 
     pub fn add_conflict(&mut self, message: String) {
@@ -163,9 +170,14 @@ impl PlanConflicts {
             CertificateSource::Evidence(_) => self.warnings.push(format!(
                 "{message}; that server reports a fork if they are of another branch"
             )),
+            CertificateSource::OwnEvidence(_) if self.accepts_uncompared_evidence => {
+                self.warnings.push(format!(
+                    "{message}; after its start, present any receipt of those entries to it again"
+                ))
+            }
             CertificateSource::OwnEvidence(_) => self.add_conflict(format!(
                 "{message}; unless this server reports a fork, run it beside its peers until it has \
-                 compared them, and export again"
+                 compared them, and export again; if it cannot, they may be of another branch"
             )),
             CertificateSource::File(_) => self.add_conflict(format!(
                 "{message}; pass that file to `rampart present`, and omit it once it is consistent"

@@ -1,6 +1,6 @@
 //! The last step of a resume, which installs the epoch.
 
-use super::certificates::collect_certificates;
+use super::certificates::{collect_certificates, has_halted};
 use super::chain::{CHAIN_FILE_NAME, PlanChain, compare_root};
 use super::conflicts::PlanConflicts;
 use super::exports::Exports;
@@ -191,6 +191,8 @@ impl ResumeMachine<'_> {
             }
         };
         let mut conflicts = PlanConflicts::new(plan.checkpoint);
+        // Only peers of its own epoch can supply a pruned stripe, and the quorum leaves that epoch.
+        conflicts.accepts_uncompared_evidence = !has_halted(&participant, &*store)?;
         conflicts.check_certificates(&certificates, participant.get_log_epoch(), &is_prefix)?;
         if let Some(checkpoint) = chain.void_checkpoint {
             conflicts.add_void_transition(checkpoint);

@@ -63,7 +63,7 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
         }
         _ => (RequestClass::History, MAX_COST_ENTRY_COUNT),
     };
-    let epoch = api.handle.get_federation().epoch;
+    let federation = api.handle.get_federation().clone();
     let read = move |log: &LogReader| {
         let reply = match message {
             // A mirror gets no fragments, so its upstream servers decode pruned stripes for it (H4).
@@ -79,7 +79,7 @@ pub(super) async fn answer_request(api: &Arc<Api>, request: &mut Request) -> Api
                     salvaged_runs: Vec::new(),
                 })
             }
-            _ => answer_mirror(log, epoch, message),
+            _ => answer_mirror(log, &federation, message),
         };
         Ok(encode(&SyncReply::Message(reply)))
     };

@@ -66,7 +66,7 @@ impl Simulation {
         Ok(())
     }
 
-    pub(super) fn open_server_storage(&self, server: ServerIndex) -> Result<Storage, OpenError> {
+    pub fn open_server_storage(&self, server: ServerIndex) -> Result<Storage, OpenError> {
         let disk = Arc::new(self.servers[server.as_usize()].disk.clone());
         let secret = Digest::compute_sha256(&[&self.keys.federation.id.0, &server.0.to_le_bytes()]);
         let accounts = AccountFile::default();

@@ -5,7 +5,9 @@ use rampart_core::ledger::{HaltReason, LedgerInput, sealing::SharedLog};
 use rampart_core::protocol::{LedgerMessage, LedgerRequest};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::api::{DiskLimit, PruningWait};
-use rampart_types::{CommitCertificate, EventKind, Position};
+use rampart_types::{
+    CommitCertificate, ControlDigests, EventKind, Position, ServerIndex, Transition,
+};
 use std::time::Duration;
 
 pub const LINK_DELAY: Option<Duration> = Some(Duration::from_millis(10));
@@ -196,6 +198,41 @@ fn a_fork_at_a_position_that_all_peers_have_pruned_halts_all_servers() {
     }
 }
 
+/// Returns whether the only server with a pruned log halts with three servers of another branch, which
+/// has `vote_count` entries of its own, and whether those have kept it.
+fn meet_pruned_branch(vote_count: usize) -> (bool, bool) {
+    let [mut federation, mut other] =
+        [(); 2].map(|()| TestFederation::start_with_stripes(4, 4, 16));
+    [&mut federation, &mut other].into_iter().for_each(|branch| branch.commit_votes(1, 19));
+    other.create_votes(1);
+    other.commit_votes(1, vote_count);
+    federation.seal_segments(24);
+    federation.set_disk_limit(0, DiskLimit::Bytes(1));
+    federation.wait_for_pruning(0, PruningWait::Retention);
+    for server in 1..4 {
+        [&mut federation, &mut other].into_iter().for_each(|branch| branch.network.stop(server));
+        federation.network.servers[server].disk = other.network.servers[server].disk.copy();
+    }
+    for server in 1..4 {
+        federation.network.start(server);
+        federation.set_target(server);
+    }
+    federation.network.run_for(Duration::from_secs(60));
+    let has_halted = (0..4).all(|it| federation.network.get_process(it).halt_reason.is_some());
+    (has_halted, (1..4).all(|server| federation.get_stored_index(server) == 2))
+}
+
+#[test]
+fn a_pruned_branch_replaces_no_log_that_differs_in_a_complete_stripe() {
+    assert_eq!(meet_pruned_branch(14), (true, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue ops-52")]
+fn a_pruned_branch_replaces_no_log_that_differs_only_in_a_lost_stripe() {
+    assert_eq!(meet_pruned_branch(3), (true, true), "known issue ops-52");
+}
+
 #[test]
 fn a_server_whose_head_all_peers_have_pruned_backfills_its_log_without_a_halt() {
     let (mut federation, _) = create_pruned_fork(false);
@@ -214,6 +251,25 @@ fn a_presented_certificate_that_contradicts_a_pruned_position_halts_all_servers(
     federation.network.run_for(Duration::from_secs(10));
     assert!(federation.network.get_process(1).halt_reason.is_none());
     federation.network.deliver(1, LedgerInput::Evidence(Box::new(forked_certificate)));
+    expect_fork_halt(&mut federation, 1..4);
+}
+
+#[test]
+fn a_transition_of_another_branch_at_a_pruned_position_halts_all_servers() {
+    let (mut federation, forked_certificate) = create_pruned_fork(false);
+    let send_transition = |federation: &mut TestFederation, certificate| {
+        let change = federation.federation.configuration.create_empty_change();
+        let (control_state, sealed_segment) = Default::default();
+        let digests = ControlDigests { control_state, sealed_segment };
+        let message =
+            LedgerMessage::Transition(Box::new(Transition { change, digests, certificate }));
+        federation.network.deliver(1, LedgerInput::Message { sender: ServerIndex(2), message });
+    };
+    let kept_certificate = federation.certificates[1].clone();
+    send_transition(&mut federation, kept_certificate);
+    federation.network.run_for(Duration::from_secs(10));
+    assert!(federation.network.get_process(1).halt_reason.is_none());
+    send_transition(&mut federation, forked_certificate);
     expect_fork_halt(&mut federation, 1..4);
 }
 

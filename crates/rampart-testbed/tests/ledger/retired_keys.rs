@@ -1,11 +1,12 @@
 //! Stolen keys of a past configuration halt no server that downloads its entries (M10).
 
 use crate::federation::TestFederation;
+use rampart_core::ledger::LedgerInput;
 use rampart_core::protocol::{LedgerMessage, PrefixProof};
 use rampart_types::crypto::deal_federation;
 use rampart_types::{
     CertifiedState, Checkpoint, CommitIndex, ConfigurationChange, ConfigurationNumber,
-    ControlDigests, ControlSummary, Day, Digest, Member, Parameters, Transition,
+    ControlDigests, ControlSummary, Day, Digest, Member, Parameters, ServerIndex, Transition,
 };
 use rand::SeedableRng;
 use std::time::Duration;
@@ -104,4 +105,27 @@ fn a_commit_index_that_cannot_lie_between_the_head_and_the_handover_is_skipped()
     download_beside_forged_states(|state| {
         state.certificate.checkpoint.commit_index = CommitIndex(COMMIT_COUNT as u64)
     });
+}
+
+/// The same certificate could come from the retired keys' thief, who must halt nobody.
+#[test]
+#[should_panic(expected = "known issue core-43")]
+fn a_branch_that_has_replaced_its_keys_halts_at_a_certificate_of_the_other_branch() {
+    let halts = [false, true].map(|has_handover| {
+        let mut test = TestFederation::start(4, 4);
+        test.commit_votes(2, 1);
+        test.network.stop(DOWNLOADER);
+        test.commit_votes(COMMIT_COUNT - 2, 1);
+        (0..DOWNLOADER).for_each(|server| test.network.stop(server));
+        test.network.servers[DOWNLOADER].config.known_transitions =
+            Vec::from_iter(has_handover.then(|| sign_handover(&test)));
+        test.network.start(DOWNLOADER);
+        let checkpoint =
+            Checkpoint { log_root: Digest([9; 32]), ..test.certificates[0].checkpoint };
+        let message = LedgerMessage::Evidence(Box::new(test.sign_checkpoint(checkpoint)));
+        test.network.deliver(DOWNLOADER, LedgerInput::Message { sender: ServerIndex(0), message });
+        test.network.get_process(DOWNLOADER).halt_reason.is_some()
+    });
+    assert!(halts[0], "control");
+    assert!(halts[1], "known issue core-43: the server continues");
 }

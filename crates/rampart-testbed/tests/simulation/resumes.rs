@@ -1,12 +1,14 @@
 //! Resumes beside crashes, lost disks, liars and live changes (R6, M13).
 
 use crate::{pruning, support::*};
+use rampart_core::ledger::{DayRecordKey, LedgerStore};
 use rampart_core::protocol::{ConsensusMessage, Message};
+use rampart_core::resume::ResumeStep;
 use rampart_testbed::byzantine::Behaviour;
 use rampart_testbed::simulator::{
     CrashKind, LinkEffect, LinkRule, MemberChanges, Operators, ResumeFiles, Scenario, Simulation,
 };
-use rampart_types::{Checkpoint, Committee, Epoch, Round, ServerIndex, ServerSet};
+use rampart_types::{Checkpoint, Committee, Epoch, Round, ServerIndex, ServerSet, encode};
 use rand::RngExt;
 use rayon::prelude::*;
 use std::{collections::BTreeSet, time::Duration};
@@ -69,6 +71,64 @@ fn an_export_that_ends_in_pruned_history_blocks_no_resume() {
         assert_eq!(operators.restore_commits()?.checkpoint.commit_index.get_epoch(), Epoch(1));
         Ok(())
     });
+}
+
+/// Returns stopped servers. Server 3 has stored a certificate of a pruned position, which a client has
+/// presented in `evidence_epoch`, or else a snapshot has replaced.
+fn store_uncompared_certificate(evidence_epoch: Option<Epoch>) -> TestResult<Operators> {
+    let mut operators = start_operators(pruning::create_pruning_scenario(4))?;
+    let simulation = &mut operators.simulation;
+    simulation.run_until("server 3 ends within a stripe", |it| {
+        !get_view(it, 3).get_served_size().0.is_multiple_of(2)
+    })?;
+    let head = simulation.get_log_reader(ServerIndex(3)).unwrap().get_head().unwrap();
+    pruning::wait_for_pruning(simulation, build_set(0..4), 3)?;
+    operators.stop_servers();
+    let record = encode(&vec![(&head.certificate, evidence_epoch)]);
+    let mut storage = operators.simulation.open_server_storage(ServerIndex(3)).unwrap();
+    storage.log_store.write_day_record(DayRecordKey::PrunedCertificates, &record).unwrap();
+    Ok(operators)
+}
+
+/// Server 3 has missed the resume, and gets no link on which it could fetch that position's stripe.
+#[test]
+fn an_uncompared_certificate_blocks_no_finish() -> TestResult {
+    for evidence_epoch in [Some(Epoch(0)), None] {
+        let mut operators = store_uncompared_certificate(evidence_epoch)?;
+        assert!(operators.run_attempt(build_set(0..3))?.is_some(), "no server has planned");
+        let (step, files) = ((ResumeStep::Finish, Default::default()), &operators.attempts[0]);
+        operators.simulation.run_resume_step(ServerIndex(3), step, files, None)?.unwrap();
+        assert_eq!(operators.restore_commits()?.checkpoint.commit_index.get_epoch(), Epoch(1));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_server_refuses_a_plan_until_it_has_compared_the_head_that_a_snapshot_has_replaced()
+-> TestResult {
+    let mut operators = store_uncompared_certificate(None)?;
+    let create_plan = |operators: &mut Operators| -> TestResult<_> {
+        let (simulation, files) = (&mut operators.simulation, ResumeFiles::default());
+        let mut run_step = |server, step| {
+            simulation.run_resume_step(
+                ServerIndex(server),
+                (step, Default::default()),
+                &files,
+                None,
+            )
+        };
+        for server in 0..4 {
+            run_step(server, ResumeStep::Export)?.unwrap();
+        }
+        Ok(run_step(3, ResumeStep::Plan)?.err().map(|it| it.to_string()).unwrap_or_default())
+    };
+    let refusal = create_plan(&mut operators)?;
+    assert!(refusal.contains("cannot compare"), "{refusal}");
+    operators.run_servers(operators.servers, Duration::from_secs(5))?;
+    operators.stop_servers();
+    let refusal = create_plan(&mut operators)?;
+    assert!(!refusal.contains("cannot compare"), "{refusal}");
+    Ok(())
 }
 
 #[test]

@@ -1,11 +1,14 @@
 //! Connects the chain and this server's membership to the other components of the ledger.
 
 use super::Ledger;
+use crate::ledger::chain::is_skipped_by;
 use crate::ledger::membership::Situation;
-use crate::ledger::{LedgerOutput, StoreError};
+use crate::ledger::{HaltReason, LedgerOutput, StoreError};
 use crate::protocol::DataRequest;
 use crate::{Context, Timestamp};
-use rampart_types::{CommitCertificate, ConfigurationChain, ConfigurationNumber, ServerIndex};
+use rampart_types::{
+    CommitCertificate, ConfigurationChain, ConfigurationNumber, ServerIndex, Transition,
+};
 use std::sync::Arc;
 
 /// A server without a DAG asks for a peer's head this many times in a request timeout.
@@ -50,6 +53,37 @@ impl Ledger {
             );
         }
         Ok(is_current)
+    }
+
+    /// Takes an unverified `transition` of `sender`, which extends the chain or is of another branch.
+    pub(super) fn handle_transition(
+        &mut self,
+        sender: ServerIndex,
+        transition: &Transition,
+    ) -> Result<(), HaltReason> {
+        let is_skipped = is_skipped_by(&self.log, transition);
+        if !is_skipped {
+            self.chain.handle_transition(
+                &mut *self.log.store,
+                (sender, transition.clone()),
+                &mut self.sources,
+                &mut self.effects,
+            )?;
+            self.publish_chain();
+        }
+        if self.fork_detector.is_fork_proven() || self.chain.has_transition(transition) {
+            return Ok(());
+        }
+        self.chain.request_previous_transition(sender, transition.change.number, &mut self.effects);
+        if is_skipped || self.chain.has_replaced(&self.log, transition) {
+            self.evidence.handle_other_transition(
+                (&mut self.log, self.chain.get_chain()),
+                sender,
+                transition.certificate.clone(),
+                &mut self.effects,
+            )?;
+        }
+        Ok(())
     }
 
     /// Delays the next request after the reply of `sender`, and prefers another peer if it was no news.

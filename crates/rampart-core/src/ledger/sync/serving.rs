@@ -10,7 +10,7 @@ use crate::protocol::{
     DataRequest, LedgerMessage, LogChunk, MAX_CHUNK_BYTES, MIN_FULL_REPLY_BYTES, Payload,
     PositionRange,
 };
-use rampart_types::{ControlSummary, Epoch, Position, ServerIndex};
+use rampart_types::{ControlSummary, Epoch, Federation, Position, ServerIndex};
 
 /// The part of a reply that is reserved for salvaged entries.
 const MAX_SALVAGED_BYTES: usize = 256 << 10;
@@ -51,19 +51,22 @@ impl Serving {
     }
 }
 
-/// Returns the reply of a server in `epoch` to a mirror's `message`. A mirror is anonymous, so its
+/// Returns the reply of a server of `federation` to a mirror's `message`. A mirror is anonymous, so its
 /// messages only read the log, and cost no signature check.
 pub fn answer_mirror(
     log: &impl ServedLog,
-    epoch: Epoch,
+    federation: &Federation,
     message: LedgerMessage,
 ) -> Option<LedgerMessage> {
     match message {
         LedgerMessage::Request(request) => {
-            let reply = ignore_read_error(read_reply(log, epoch, request, MAX_CHUNK_BYTES));
+            let reply =
+                ignore_read_error(read_reply(log, federation.epoch, request, MAX_CHUNK_BYTES));
             reply.flatten().or(Some(LedgerMessage::Unavailable(request)))
         }
-        LedgerMessage::LogRoot(certificate) => prove_difference(log, certificate.checkpoint.into()),
+        LedgerMessage::LogRoot(certificate) => {
+            prove_difference(log, federation, certificate.checkpoint.into())
+        }
         _ => None,
     }
 }
