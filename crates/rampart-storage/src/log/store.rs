@@ -373,7 +373,12 @@ impl LedgerStore for LogStore {
         positions: &[Position],
         is_missing: bool,
     ) -> Result<(), StoreError> {
-        self.log.guard_write(|| Ok(self.log.withheld.set_bodies_missing(positions, is_missing)?))
+        self.log.guard_write(|| {
+            if !is_missing {
+                self.sync_locations(positions)?;
+            }
+            Ok(self.log.withheld.set_bodies_missing(positions, is_missing)?)
+        })
     }
 
     fn read_encoded_entries(

@@ -348,6 +348,10 @@ impl Segment {
         self.get_files().entries.sync()
     }
 
+    pub fn sync_offsets(&self) -> io::Result<()> {
+        self.get_files().offsets.file.sync()
+    }
+
     /// Makes the contents of the derived files durable.
     pub fn flush_tables(&self) -> io::Result<()> {
         self.is_dirty.store(false, Ordering::SeqCst);
@@ -355,7 +359,7 @@ impl Segment {
         let table = (self.get_file_length(), self.select_states(<[_]>::to_vec)?);
         write_sealed_file_unsynced(&*self.disk, &name, &table)?;
         self.disk.open_file(&name)?.sync()?;
-        self.get_files().offsets.file.sync()?;
+        self.sync_offsets()?;
         self.nodes_file.sync()
     }
 

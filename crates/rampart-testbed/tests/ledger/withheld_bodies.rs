@@ -273,6 +273,24 @@ fn a_provisional_stub_gets_its_body_after_a_restart_once_a_peer_has_it() {
     assert!(!has_bytes(&federation, 0, &ACCEPTED_BODY));
 }
 
+#[test]
+fn a_restored_body_survives_a_power_loss() {
+    let (mut federation, [event, _]) = create_log(4);
+    for seed in 0..10 {
+        set_erased(&mut federation, 0, &event, true);
+        set_erased(&mut federation, 0, &event, false);
+        federation.network.run_until(|network| {
+            network.get_process(0).log.read_entry(POSITION).unwrap().is_some_and(|it| !it.is_stub())
+        });
+        let server = &mut federation.network.servers[0];
+        server.process = None;
+        server.disk.cut_power(seed);
+        federation.network.start(0);
+        federation.network.run_for(Duration::from_secs(30));
+        assert_eq!(is_stub(&federation, 0), Some(false), "seed {seed}");
+    }
+}
+
 /// Returns a federation that has sealed the event at [`POSITION`], and that event.
 fn seal_body() -> (TestFederation, Event) {
     let mut federation = TestFederation::start_with_stripes(4, 4, 16);

@@ -6,7 +6,8 @@ use crate::segment::{Neighbour, RunCollector, Segment};
 use rampart_core::ledger::{EntryRun, StoreError};
 use rampart_types::merkle::MerkleFrontier;
 use rampart_types::{CertifiedState, Day, Digest, Entry, Position};
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 /// The entry bytes that a search for missing positions holds at once.
 const MAX_SEARCHED_BYTES: usize = 1 << 20;
@@ -153,6 +154,20 @@ impl LogStore {
             }
         }
         Ok(stored_positions)
+    }
+
+    /// Makes the records of `positions` and their rows in the offset tables durable. After a power
+    /// loss a row could otherwise name the earlier record of a stub, which is intact too.
+    pub(super) fn sync_locations(&self, positions: &[Position]) -> LogResult<()> {
+        let segments = &self.log.segments;
+        // A pruned position has no bounds.
+        let bounds = positions.iter().filter_map(|position| segments.find_bounds(*position).ok());
+        for (first_position, _) in BTreeSet::from_iter(bounds) {
+            let segment = segments.open_segment(first_position)?;
+            self.syncer.sync_segment(&segment)?;
+            segment.sync_offsets()?;
+        }
+        Ok(())
     }
 
     /// See [`rampart_core::ledger::LedgerStore::salvage_entries`]. It follows the records from the
