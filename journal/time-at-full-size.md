@@ -117,3 +117,35 @@ Beside the slow hosts without faults, no time goes to held vertices, and rounds 
 
 Since `22f58f03`, a server that is short of CPU time computes the day's chain, a backlog only doubles the round interval, and slow relays keep their forwards. On one machine those changes only gained.
 Do 400 servers still meet 5 s when a third crash beside very slow hosts? And which flood is now the worst attack, given that none has a valid run? The same 200 hosts of 6 vCPUs are the smallest cluster that does not distort attacks.
+
+The hosts were slower than in the third question: the slow host also lost up to 15% to other tenants. Each row is one run of 30 or 31 s, in this order, and covers the time from 3 s before the fault.
+
+| Run | Code | Receipt | The last | Refused | Rounds/s |
+|---|---|---|---|---|---|
+| 133 crash, slow | `d5009046` | 8.7 / 17.5 | 13.2 / 20.2 | 30% | 2.2 |
+| | `a85bc54b` | 3.4 / 5.4 | 3.7 / 6.0 | 0.07% | 2.9 |
+| `flood-within-rules` | `d5009046` | 3.4 / 5.3 | 3.8 / 5.9 | 0.5% | 3.3 |
+| `flood,flood-forwards,bad-shares` | `d5009046` | 5.6 / 11.3 | 5.8 / infinite | 8% | 1.6 |
+| `batch-for-quorum,delay-acks,flood-within-rules,request-large-batches` | `d5009046` | 3.7 / 6.9 | 4.0 / 7.5 | 8% | 2.5 |
+| 133 crash, slow | `d5009046` | 1.7 / 22.8 | Infinite | 50%, and 35% unknown | 1.0 |
+| | `a85bc54b` | 4.4 / 9.8 | 6.5 / 11.6 | 2.2% | 2.5 |
+
+In both slow runs of `d5009046` and in the second flood, the log still grew when the observation ended, so about 267 checks of the final position failed.
+**The chain was a regression** ([day-02](bugs/day-02-chain-delays-events.md)), and the older code also misses 5 s beside a host this slow.
+
+## Fifth question
+
+Does a throttled chain remove that regression, at which staleness, and is the chain its only cause? On one machine, runs of equal builds differed more than the builds did. 100 hosts of 8 vCPUs suffice, with one seed for all runs.
+
+Four servers shared a host, and the busy loops took 55% and 40%. Other tenants took up to 32 to 40% of further hosts. The four variants ran in turn, twice. Each cell is one run's p99 to the last server, and its refusals.
+
+| Chain of a server that is short of CPU time | No fault | 133 crash |
+|---|---|---|
+| On schedule (`d5009046`) | 4.7; 4.9 | 5.1, 0.1%; infinite, 30% |
+| Throttled once own vertices need 1.5 s | 4.1; 6.1 | 4.7, 0.01%; 5.0, 2.5% |
+| **Throttled under any high load** | 3.2; 3.5 | 4.7, 0.01%; 6.0, 0.02% |
+| Deferred until the day is overdue (`a85bc54b`) | 6.2; 8.7 | Infinite, 25%; infinite, 35% |
+
+The kept limit of 0.5 s equals the third row at this size, and spares the days of federations with short rounds. `a85bc54b` collapsed here and not in the fourth question, so the chain is not the only cause, and two runs rank little.
+**The collapse is a cliff:** once the median passes 5 s, each event is retried at up to `f` servers, and the slow server's API takes the time that its rounds lack. None of the four throttled runs reached it.
+The p99 of those belongs to the 3 s after the crash (release-01).

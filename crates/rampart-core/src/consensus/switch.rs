@@ -321,6 +321,7 @@ impl ConfigurationSwitch {
         // The new machine starts as a voter.
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetFollower(false)));
         self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetCpuShortage(false)));
+        self.outputs.push(ConsensusOutput::Ledger(LedgerRequest::SetChainThrottled(false)));
         for (peer, round_trip) in &self.links {
             dag.replay_link(now, *peer, *round_trip);
         }

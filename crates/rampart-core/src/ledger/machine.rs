@@ -190,6 +190,9 @@ impl Ledger {
                 self.current_day.is_short_of_cpu_time = is_short;
                 self.past_days.is_paused = is_short;
             }
+            LedgerInput::Request(LedgerRequest::SetChainThrottled(is_throttled)) => {
+                self.current_day.is_throttled = is_throttled
+            }
             LedgerInput::Request(LedgerRequest::CatchUp(target)) => {
                 self.catch_up.raise_target(target, &mut self.sources)
             }

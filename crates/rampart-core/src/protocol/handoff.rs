@@ -49,6 +49,8 @@ pub enum LedgerRequest {
     SetFollower(bool),
     /// Whether this server is short of CPU time, and so paces its chain and defers its checks of day proofs (Y0).
     SetCpuShortage(bool),
+    /// Whether that shortage delays events, so that the chain runs below its schedule (Y0).
+    SetChainThrottled(bool),
     /// No DAG runs until the next `StartConfiguration`, so the ledger asks its peers for their heads.
     StopDag,
     /// An unverified certificate of the peer with this peer index, which no running DAG can verify.

@@ -149,6 +149,7 @@ impl Server<'_> {
             | LedgerRequest::StopDag
             | LedgerRequest::Observe(..)
             | LedgerRequest::SetCpuShortage(_)
+            | LedgerRequest::SetChainThrottled(_)
             | LedgerRequest::SetFollower(_) => panic!("the server has fallen behind the trace"),
         }
     }

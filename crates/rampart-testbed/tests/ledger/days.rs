@@ -66,6 +66,26 @@ fn a_server_that_is_short_of_cpu_time_spreads_its_chain_over_the_day_and_delays_
 }
 
 #[test]
+fn a_throttled_chain_runs_at_a_quarter_of_its_schedule_and_then_catches_up() {
+    let mut federation = TestFederation::start(4, 3);
+    federation.network.servers.iter_mut().for_each(|server| server.chain_step_duration /= 100);
+    federation.send_request(2, LedgerRequest::SetCpuShortage(true));
+    federation.finish_day();
+    federation.send_request(2, LedgerRequest::SetChainThrottled(true));
+    federation.network.run_for(DAY_DURATION * 4 / 5);
+    let iterations = federation.network.get_process(2).status.day_progress.completed_iterations;
+    assert!((DAY_ITERATIONS / 5..DAY_ITERATIONS / 3).contains(&iterations), "{iterations}");
+
+    federation.send_request(2, LedgerRequest::SetChainThrottled(false));
+    let duration = federation.finish_day();
+    assert!(duration < DAY_DURATION / 4, "{duration:?}");
+
+    federation.send_request(2, LedgerRequest::SetChainThrottled(true));
+    let duration = federation.finish_day();
+    assert!((DAY_DURATION * 3..DAY_DURATION * 33 / 10).contains(&duration), "{duration:?}");
+}
+
+#[test]
 fn faster_hardware_on_every_server_does_not_shorten_days() {
     let mut federation = TestFederation::start(4, 4);
     federation.network.servers.iter_mut().for_each(|server| server.chain_step_duration /= 100);

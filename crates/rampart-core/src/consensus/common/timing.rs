@@ -197,6 +197,11 @@ impl Timing {
         self.config.uplink_round_interval * PENDING_WINDOW_ROUNDS as u32 / MIN_ROUND_TRIPS_IN_WINDOW
     }
 
+    /// Returns whether the load is [`Load::High`] or [`Load::Backlogged`].
+    pub fn is_load_high(&self) -> bool {
+        matches!(self.load, Load::High | Load::Backlogged)
+    }
+
     /// Returns when the quorum round last increased.
     pub fn get_round_advanced_at(&self) -> Timestamp {
         self.round_advanced_at

@@ -3,13 +3,18 @@
 use super::Consensus;
 use crate::consensus::common::ConsensusOutput;
 use crate::consensus::follower::{Progress, is_acknowledgement_needed};
+use crate::link::CpuState;
 use crate::protocol::{ConsensusMessage, LedgerRequest, TrafficClass};
 use rampart_types::ServerIndex;
+use std::time::Duration;
 
 /// The rounds after which an own batch without a quorum of acknowledgements causes a recall.
 const ACKNOWLEDGEMENT_TIMEOUT_ROUNDS: u64 = 8;
 /// The same if only the followers can be missing. A batch usually has its quorum by then.
 const USUAL_ACKNOWLEDGEMENT_ROUNDS: u64 = 2;
+/// The age of the latest own vertex in a commit above which a shortage of CPU time throttles the day's
+/// chain under high load. Only shorter commits leave a slow server enough of the 5 s of P4.
+const THROTTLING_AGE: Duration = Duration::from_millis(500);
 
 impl Consensus {
     /// Returns whether this server serves its clients without a part in the DAG: as a follower, or
@@ -65,6 +70,13 @@ impl Consensus {
         let is_short = is_downloading || self.view.cpu_shortage.is_active(self.view.now);
         if std::mem::replace(&mut self.is_short_of_cpu_time, is_short) != is_short {
             self.effects.push(ConsensusOutput::Ledger(LedgerRequest::SetCpuShortage(is_short)));
+        }
+        let is_throttled = is_short
+            && (mode.get_cpu_state(self.view.now) != CpuState::Sufficient
+                || self.view.timing.is_load_high() && self.own_vertex_age > THROTTLING_AGE);
+        if std::mem::replace(&mut self.is_chain_throttled, is_throttled) != is_throttled {
+            let request = LedgerRequest::SetChainThrottled(is_throttled);
+            self.effects.push(ConsensusOutput::Ledger(request));
         }
         if mode.is_active() && !was_active {
             self.effects.counters.follower_entry_count += 1;

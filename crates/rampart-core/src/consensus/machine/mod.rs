@@ -89,6 +89,8 @@ pub struct Consensus {
     has_abandoned_batches: bool,
     /// The value of the last [`crate::protocol::LedgerRequest::SetCpuShortage`].
     is_short_of_cpu_time: bool,
+    /// The value of the last [`crate::protocol::LedgerRequest::SetChainThrottled`].
+    is_chain_throttled: bool,
     freshness: Freshness,
     /// The first ordered commit whose history holds a vertex of this process.
     first_own_commit: Option<CommitIndex>,

@@ -54,6 +54,7 @@ impl Consensus {
             follower_peers: FollowerPeers::default(),
             has_abandoned_batches: false,
             is_short_of_cpu_time: false,
+            is_chain_throttled: false,
             own_vertex_lag: 0,
             own_vertex_age: Default::default(),
             freshness: Freshness::new(context.own_index, committee.get_quorum(), random.next_u64()),

@@ -12,6 +12,8 @@ use std::{sync::Arc, time::Duration};
 
 /// The jobs of the chain are due at even intervals over this share of `day_min_duration`.
 const CHAIN_SCHEDULE_SHARE: f64 = 0.8;
+/// A throttled chain runs this many times slower than that schedule.
+const THROTTLE_FACTOR: u32 = 4;
 
 pub(in crate::ledger) struct CurrentDay {
     federation: Arc<Federation>,
@@ -32,6 +34,9 @@ pub(in crate::ledger) struct CurrentDay {
     counting_since: Timestamp,
     /// Whether the chain is computed no faster than its schedule (Y0).
     pub is_short_of_cpu_time: bool,
+    /// Whether no job starts before `throttled_until` (Y0).
+    pub is_throttled: bool,
+    throttled_until: Timestamp,
 }
 
 impl CurrentDay {
@@ -49,6 +54,8 @@ impl CurrentDay {
             inherited_duration: Duration::ZERO,
             counting_since: now,
             is_short_of_cpu_time: false,
+            is_throttled: false,
+            throttled_until: now,
         }
     }
 
@@ -63,6 +70,7 @@ impl CurrentDay {
         *self = Self {
             is_job_outstanding: self.is_job_outstanding,
             is_short_of_cpu_time: self.is_short_of_cpu_time,
+            is_throttled: self.is_throttled,
             ..Self::new(self.federation.clone(), self.job_iterations, day, now)
         };
     }
@@ -149,21 +157,28 @@ impl CurrentDay {
             return Ok(());
         }
         let completed_steps = prover.get_completed_steps();
-        if !self.is_short_of_cpu_time || effects.check_deadline(self.get_due_time(completed_steps))
+        if (!self.is_short_of_cpu_time
+            || effects.check_deadline(self.get_due_time(completed_steps)))
+            && (!self.is_throttled || effects.check_deadline(self.throttled_until))
         {
             let step_count = self.job_iterations.min(day_iterations - completed_steps);
             let due_at = self.get_due_time(completed_steps + step_count / 2);
             effects.start_job(Work::Chain { prover: prover.clone(), step_count, due_at });
             self.is_job_outstanding = true;
+            self.throttled_until = effects.now + self.get_duration(step_count) * THROTTLE_FACTOR;
         }
         Ok(())
     }
 
     /// Returns when the schedule reaches `step_count` iterations.
     fn get_due_time(&self, step_count: u64) -> Timestamp {
+        self.counting_since + self.get_duration(step_count).saturating_sub(self.inherited_duration)
+    }
+
+    /// Returns the time that the schedule allows for `step_count` iterations.
+    fn get_duration(&self, step_count: u64) -> Duration {
         let progress = step_count as f64 / self.parameters.iterations as f64;
-        let offset = self.get_min_duration().mul_f64(CHAIN_SCHEDULE_SHARE * progress);
-        self.counting_since + offset.saturating_sub(self.inherited_duration)
+        self.get_min_duration().mul_f64(CHAIN_SCHEDULE_SHARE * progress)
     }
 
     fn get_min_duration(&self) -> Duration {
