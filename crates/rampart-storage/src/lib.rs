@@ -14,6 +14,7 @@ mod direct_writer;
 mod directory_store;
 mod disk;
 mod error;
+mod fault_disk;
 mod file_catalog;
 mod file_disk;
 mod index;
@@ -35,6 +36,7 @@ pub use config::StorageConfig;
 pub use data_directory::*;
 pub use directory_store::{DirectoryStore, remove_temporary_objects};
 pub use disk::{Disk, DiskFile, FileSizes, NameFilter};
+pub use fault_disk::{FaultDisk, FaultInjector};
 pub use file_disk::FileDisk;
 pub use live_directory::read_live_directory;
 pub use log::{

@@ -10,22 +10,18 @@ use crate::{
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
 use rampart_core::protocol::{Payload, WalRecord, WalWrite};
-use rampart_storage::{AccountFile, Disk, DiskFile, Storage, StorageConfig, open_storage};
+use rampart_storage::{
+    AccountFile, Disk, DiskFile, FaultDisk, FaultInjector, Storage, StorageConfig, open_storage,
+};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Round;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 const FOLIO_BYTES: u64 = 4096;
 
-/// A disk on which one file has cached contents that differ from the durable ones.
-struct StaleCacheDisk {
-    disk: MemoryDisk,
-    stale_name: String,
-    stale_file: Arc<StaleCacheFile>,
-}
-
-struct StaleCacheFile {
-    file: Arc<dyn DiskFile>,
+/// One file has cached contents that differ from the durable ones.
+struct StaleCache {
+    name: String,
     /// The cached folios, by offset.
     folios: Mutex<BTreeMap<u64, Vec<u8>>>,
 }
@@ -42,8 +38,7 @@ fn reopen_after_failed_fsync(disk: &MemoryDisk, backup: &MemoryDisk, name: &str)
         backup.open_file(name).map_or(Vec::new(), |file| file.read_at(0, usize::MAX).unwrap());
     durable_bytes.resize(length as usize, 0);
     file.write_at(0, &durable_bytes).unwrap();
-    let stale_file = Arc::new(StaleCacheFile { file, folios });
-    let disk = Arc::new(StaleCacheDisk { disk: disk.clone(), stale_name: name.into(), stale_file });
+    let disk = Arc::new(FaultDisk::new(disk.clone(), StaleCache { name: name.into(), folios }));
     let federation = build_federation(REPLAY_WINDOW);
     open_storage(disk, &federation, AccountFile::default(), &SECRET, 0, StorageConfig::small())
         .unwrap()
@@ -78,43 +73,16 @@ fn group_of_a_failed_fsync_is_not_recovered() {
     }
 }
 
-impl Disk for StaleCacheDisk {
-    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        match name == self.stale_name {
-            true => Ok(self.stale_file.clone()),
-            false => self.disk.open_file(name),
-        }
-    }
-
-    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.disk.create_file(name)
-    }
-
-    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.disk.rename_file(old_name, new_name)
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.disk.remove_file(name)
-    }
-
-    fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        self.disk.list_files()
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        self.disk.sync_directory()
-    }
-}
-
-impl DiskFile for StaleCacheFile {
-    fn get_length(&self) -> io::Result<u64> {
-        self.file.get_length()
-    }
-
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let (mut bytes, folios) = (self.file.read_at(offset, length)?, self.folios.lock());
-        for (byte, offset) in bytes.iter_mut().zip(offset..) {
+impl FaultInjector for StaleCache {
+    fn read_file(
+        &self,
+        name: &str,
+        file: &dyn DiskFile,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<Vec<u8>> {
+        let (mut bytes, folios) = (file.read_at(offset, length)?, self.folios.lock());
+        for (byte, offset) in bytes.iter_mut().zip(offset..).filter(|_| name == self.name) {
             if let Some(folio) = folios.get(&(offset - offset % FOLIO_BYTES)) {
                 *byte = folio[(offset % FOLIO_BYTES) as usize];
             }
@@ -122,22 +90,9 @@ impl DiskFile for StaleCacheFile {
         Ok(bytes)
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset, bytes)
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync()
-    }
-
-    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
-        let mut folios = self.folios.lock();
-        folios
-            .retain(|start, folio| *start < range.start || start + folio.len() as u64 > range.end);
-        Ok(())
+    fn record_eviction(&self, name: &str, range: &Range<u64>) {
+        self.folios.lock().retain(|start, folio| {
+            name != self.name || *start < range.start || start + folio.len() as u64 > range.end
+        });
     }
 }

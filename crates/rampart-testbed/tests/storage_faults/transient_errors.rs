@@ -8,10 +8,10 @@ use crate::{
 };
 use parking_lot::Mutex;
 use rampart_core::ledger::LedgerStore;
-use rampart_storage::{Disk, DiskFile, OpenError, Storage};
+use rampart_storage::{Disk, DiskFile, FaultDisk, FaultInjector, OpenError, Storage};
 use rampart_testbed::memory_disk::MemoryDisk;
 use rampart_types::Position;
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 /// Reads of the files with `name_prefix` fail until the retry delays add up to `duration`.
 #[derive(Default)]
@@ -23,81 +23,29 @@ struct Outage {
     failing_reads: Range<u64>,
 }
 
-struct OutageDisk(MemoryDisk, Arc<Mutex<Outage>>);
+struct OutageInjector(Arc<Mutex<Outage>>);
 
-struct OutageFile {
-    file: Arc<dyn DiskFile>,
-    name: String,
-    outage: Arc<Mutex<Outage>>,
-}
-
-impl OutageDisk {
-    fn wrap_file(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
-        Arc::new(OutageFile { file, name: name.to_owned(), outage: self.1.clone() })
-    }
-}
-
-impl Disk for OutageDisk {
-    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(name, self.0.open_file(name)?))
-    }
-
-    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(name, self.0.create_file(name)?))
-    }
-
-    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.0.rename_file(old_name, new_name)
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.0.remove_file(name)
-    }
-
-    fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        self.0.list_files()
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        self.0.sync_directory()
-    }
-
-    fn wait_before_retry(&self, delay: Duration) {
-        let mut outage = self.1.lock();
-        outage.duration = outage.duration.saturating_sub(delay);
-    }
-}
-
-impl DiskFile for OutageFile {
-    fn get_length(&self) -> io::Result<u64> {
-        self.file.get_length()
-    }
-
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut outage = self.outage.lock();
-        if self.name.starts_with(outage.name_prefix) {
+impl FaultInjector for OutageInjector {
+    fn read_file(
+        &self,
+        name: &str,
+        file: &dyn DiskFile,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<Vec<u8>> {
+        let mut outage = self.0.lock();
+        if name.starts_with(outage.name_prefix) {
             outage.read_count += 1;
             if !outage.duration.is_zero() || outage.failing_reads.contains(&outage.read_count) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
         }
-        self.file.read_at(offset, length)
+        file.read_at(offset, length)
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset, bytes)
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync()
-    }
-
-    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
-        self.file.evict_cache(range)
+    fn wait_before_retry(&self, delay: Duration) {
+        let mut outage = self.0.lock();
+        outage.duration = outage.duration.saturating_sub(delay);
     }
 }
 
@@ -107,7 +55,7 @@ fn create_outage(name_prefix: &'static str, seconds: u64) -> Arc<Mutex<Outage>> 
 }
 
 fn open_with_outage(disk: &MemoryDisk, outage: Arc<Mutex<Outage>>) -> Result<Storage, OpenError> {
-    open_shared_disk(Arc::new(OutageDisk(disk.clone(), outage)))
+    open_shared_disk(Arc::new(FaultDisk::new(disk.clone(), OutageInjector(outage))))
 }
 
 #[test]

@@ -1,91 +1,43 @@
 //! Bad sectors, outages and a small file system.
 
 use super::*;
-use rampart_storage::DiskFile;
-use std::collections::BTreeMap;
+use rampart_storage::{DiskFile, FaultDisk, FaultInjector};
 
 const PAGE_BYTES: usize = 4096;
 
 /// A directory with a limited size, in which the second page of one file is unreadable.
-struct FaultyDisk {
-    disk: FileDisk,
+struct DirectoryFaults {
     total_bytes: u64,
     damaged_name: &'static str,
 }
 
-struct DamagedFile(Arc<dyn DiskFile>);
-
-impl Disk for FaultyDisk {
-    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let file = self.disk.open_file(name)?;
-        Ok(if name == self.damaged_name { Arc::new(DamagedFile(file)) } else { file })
-    }
-
-    fn open_file_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_file(name)
-    }
-
-    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.disk.create_file(name)
-    }
-
-    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.disk.rename_file(old_name, new_name)
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.disk.remove_file(name)
-    }
-
-    fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        self.disk.list_files()
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        self.disk.sync_directory()
-    }
-
-    fn measure_space(&self) -> io::Result<Option<(u64, u64)>> {
-        let used_bytes: u64 = self.list_files()?.values().sum();
-        Ok(Some((self.total_bytes.saturating_sub(used_bytes), self.total_bytes)))
-    }
-}
-
-impl DiskFile for DamagedFile {
-    fn get_length(&self) -> io::Result<u64> {
-        self.0.get_length()
-    }
-
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let page_index = u64::from(self.get_length()? > PAGE_BYTES as u64);
+impl FaultInjector for DirectoryFaults {
+    fn read_file(
+        &self,
+        name: &str,
+        file: &dyn DiskFile,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<Vec<u8>> {
+        let page_index = u64::from(file.get_length()? > PAGE_BYTES as u64);
         let page = page_index * PAGE_BYTES as u64..(page_index + 1) * PAGE_BYTES as u64;
-        match offset < page.end && page.start < offset.saturating_add(length as u64) {
+        let has_page = offset < page.end && page.start < offset.saturating_add(length as u64);
+        match name == self.damaged_name && has_page {
             true => Err(io::Error::new(io::ErrorKind::InvalidData, "bad sector")),
-            false => self.0.read_at(offset, length),
+            false => file.read_at(offset, length),
         }
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_at(offset, bytes)
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_length(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-
-    fn evict_cache(&self, range: Range<u64>) -> io::Result<()> {
-        self.0.evict_cache(range)
+    fn measure_space(&self, disk: &dyn Disk) -> io::Result<Option<(u64, u64)>> {
+        let used_bytes: u64 = disk.list_files()?.values().sum();
+        Ok(Some((self.total_bytes.saturating_sub(used_bytes), self.total_bytes)))
     }
 }
 
 impl Fixture {
     fn open_faulty_disk(&self, total_bytes: u64, damaged_name: &'static str) -> Arc<dyn Disk> {
         let disk = FileDisk::open_unlocked(&self.get_path("data")).unwrap();
-        Arc::new(FaultyDisk { disk, total_bytes, damaged_name })
+        Arc::new(FaultDisk::new(disk, DirectoryFaults { total_bytes, damaged_name }))
     }
 
     /// Ends or starts an outage of the store `first`.
