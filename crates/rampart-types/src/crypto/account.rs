@@ -1,11 +1,17 @@
 //! An account's secret key.
 
-use super::ed25519::SigningKey;
+use super::ed25519::{SignedMessage, SigningKey};
 use crate::{
     AccountKey, Digest, EVENT_NAMESPACE, Event, EventError, EventHeader, EventKind, FederationId,
     Nonce, Position,
 };
 use std::fmt;
+
+/// Returns whether the account of `event` has signed it. [`super::verify_events`] is faster for many.
+pub fn has_valid_signature(federation_id: &FederationId, event: &Event) -> bool {
+    let (key, message) = (event.get_header().account.0, event.build_message(federation_id));
+    SignedMessage::new(key, event.get_signature(), message).is_valid(EVENT_NAMESPACE)
+}
 
 /// Signs the events of one account.
 #[derive(Clone)]

@@ -20,7 +20,7 @@ mod signer;
 mod verifier;
 
 pub use absence::{AbsenceScope, AbsenceStatement, MAX_ABSENCE_ID_COUNT};
-pub use account::AccountSigner;
+pub use account::{AccountSigner, has_valid_signature};
 pub use dealer::deal_federation;
 pub use ed25519::{BackendName, SignatureBackend, UnsupportedBackend, is_strong_key};
 pub use genesis_keys::{GenesisKeyError, verify_genesis_keys};
