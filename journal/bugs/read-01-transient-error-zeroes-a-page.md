@@ -9,3 +9,5 @@
 - **Cost:** 4 KiB for each open segment, and a copy of at most that for each append.
 - **Limit:** a page that has been unreadable since before the start is still zeroed. Its entries are then fetched like other damaged ones.
 - **Tests:** `write_outages.rs`.
+- **Why the limit stays:** no read tells that outage from a bad sector. Never overwriting the page would stop a server with a bad sector for good, and the page cannot be copied elsewhere first.
+  `append_keeps_a_page_that_is_unreadable_from_before_the_start` is the expected failure.

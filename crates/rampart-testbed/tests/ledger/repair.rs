@@ -595,8 +595,8 @@ fn colluding_liars_do_not_outvote_the_only_honest_copy() {
     assert!(duration < BLOCK_REPAIR_TIMEOUT, "one honest copy: {duration:?}");
 }
 
-#[test]
-fn sole_server_repairs_two_entries_without_verdicts_checksums_and_fingerprints() {
+/// Returns the time in which a sole server repairs the entries `indexes` of one block.
+fn time_repair_without_verdicts(indexes: &[usize]) -> Duration {
     let mut federation = TestFederation::start(1, 1);
     let votes = federation.create_votes(10);
     federation.commit(&votes);
@@ -604,14 +604,26 @@ fn sole_server_repairs_two_entries_without_verdicts_checksums_and_fingerprints()
     let (expected, network) = (federation.read_log(0), &mut federation.network);
     network.stop(0);
     let disk = &network.servers[0].disk;
-    for index in [2, 7] {
+    for &index in indexes {
         destroy_header(disk, &votes[index..]);
         let (name, offset) = locate_signature(disk, &votes[index]);
         disk.flip_bit(&name, 8 * (offset - 53) + 1);
     }
     remove_manifest_and_fingerprints(disk);
     network.start(0);
-    assert!(time_log_completion(network, 1, &expected) < BLOCK_REPAIR_TIMEOUT);
+    time_log_completion(network, 1, &expected)
+}
+
+#[test]
+fn sole_server_repairs_two_entries_without_verdicts_checksums_and_fingerprints() {
+    assert!(time_repair_without_verdicts(&[2, 7]) < BLOCK_REPAIR_TIMEOUT);
+}
+
+#[test]
+#[should_panic(expected = "known issue journal-02")]
+fn sole_server_repairs_three_entries_without_verdicts_checksums_and_fingerprints() {
+    let duration = time_repair_without_verdicts(&[2, 5, 8]);
+    assert!(duration < BLOCK_REPAIR_TIMEOUT, "known issue journal-02");
 }
 
 /// Of four entries with a wrong day and verdict, the first has also lost its header.

@@ -65,3 +65,17 @@ fn append_to_a_segment_keeps_its_page_after_a_long_outage_of_the_file_or_a_bad_s
         assert_eq!(read_file(&disk, NAME)[4096..4200], [&[1; 4][..], &[2; 100]].concat());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue read-01")]
+fn append_keeps_a_page_that_is_unreadable_from_before_the_start() {
+    const NAME: &str = "entries-test";
+    let disk = create_disk();
+    drop(open_disk(&disk).unwrap());
+    disk.create_file(NAME).unwrap().write_at(0, &[1; 100]).unwrap();
+    disk.set_read_outage(NAME, Duration::from_secs(3600));
+    let file = ZeroFillDisk::new(Arc::new(disk.clone())).open_file(NAME).unwrap();
+    let _ = (file.read_at(0, 100), file.write_at(100, &[2; 100]));
+    disk.wait_before_retry(Duration::MAX);
+    assert_eq!(read_file(&disk, NAME)[..100], [1; 100], "known issue read-01");
+}
