@@ -10,3 +10,4 @@
   An export is the protection.
 - **Tests:** `shard_holders::tests`, and `a_removal_that_leaves_too_few_shards_*` in `member_changes`.
 - **Cost:** one request for each such command.
+- **Expected failure:** `pruned_entries_survive_the_loss_of_the_shard_stores_of_three_members` in `ledger`.

@@ -7,4 +7,12 @@
   An unsealed generation is then built from it. Otherwise each member's repair stores its own fragments of it in a spare.
 - **Rejected:** a repeated order that starts a new generation. It changes execution, and the order that clients are shown for a stub.
 - **Tests:** `imports::an_import_restores_a_lost_segment_*` in `sealing`, for versions 8 and 9.
-- **Cost:** if the order was sealed without the stripe, the shard keeps its zeros, and `shard_repair_delayed` stays although the entries are readable.
+
+## The cause that stayed
+
+- **How it showed:** if the order was sealed without the stripe, the shard keeps its zeros. `shard_repair_delayed` stayed for good, and each member repeated the rebuild, although the entries were readable.
+- **Fix:** a shard is complete if its other stripes are intact, and spares have the member's fragments of each such stripe. The check, the scrub and the pruner share that rule.
+  The order must be sealed, and the spare must have another root than the sealed one. Otherwise a repair can still restore the shard.
+- **Rejected:** ending only the rebuild as complete. Each start would report the shard as missing until all peers had answered.
+- **Test:** `omitted_bodies::a_shard_is_complete_once_an_import_*` in `ledger`.
+- **Cost:** each start reads such a shard in full. No seal covers the spare, so only its checksum verifies it.

@@ -24,6 +24,8 @@ It still read the length of every file, and kept all names in memory: 2 s in eve
 - **Test:** `file_catalog::tests::measurements_follow_all_handles_and_scan_once_for_each_256_history_files` in `rampart-storage`.
 - **Cost:** the files of another process count late, by up to 33 minutes at 500,000 files. The free space of the file system is always current. That scan still delays one pruning step by its duration.
 - **Rejected:** a listing of names with cached lengths, which still grows with the files; and the catalog for other listings, where a missed file would be a wrong answer. The listings of snapshots at each seal still read all names.
+  With the catalog, a missed manifest would get its chunks deleted. After any order, the planning of new generations also lists the tables, and a missed one could keep an erased body's shard.
+  Both run in background jobs. `a_seal_lists_no_directory` in `ledger` is the expected failure.
 
 ## Filtered streams
 

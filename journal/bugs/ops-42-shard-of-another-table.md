@@ -14,4 +14,12 @@
 
 - **Test:** `omitted_bodies::a_member_that_skips_the_seal_by_a_snapshot_*` in `ledger`.
 - **Cost:** those reads, and one more request for each shard in a restoration.
-- **Not covered:** a restart during the restoration, after the member has pruned past the snapshot, if no shard is missing between that shard and the snapshot. The scrub then finds it.
+
+## After a restart
+
+- **Cause:** a start took the log's first position for that of the snapshot. Pruning moves it up. The backfill moves it down, which the first fix had overlooked, and which needs no long restoration.
+  A start also forgot a shard that had failed a full read, including the scrub's, because its check reads only the last stripe.
+- **Fix:** `restoring-shards` records the position of each installed snapshot, and the shards that have failed a full read until they are rebuilt. A start reads those in full.
+- **Rejected:** reading all shards after a restart in a restoration, which frequent restarts would never finish. Marking the recorded shards as missing without a read, because a resume may have voided their seals.
+- **Tests:** `omitted_bodies::a_restart_after_*` and `shard_restoration::a_restart_does_not_hide_the_damage_*` in `ledger`.
+- **Cost:** one small write for each such shard. Release 0.4.0 ignores the file.

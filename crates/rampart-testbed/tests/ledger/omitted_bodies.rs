@@ -3,16 +3,16 @@
 use crate::control::sign_record;
 use crate::federation::*;
 use crate::withheld_bodies::{has_bytes, sign_with_body};
-use rampart_core::ledger::sealing::VersionProposer;
+use rampart_core::ledger::sealing::{ShardStore, VersionProposer};
 use rampart_core::protocol::{DataRequest, FragmentRequest, LedgerMessage};
-use rampart_storage::Disk;
 use rampart_storage::checksum::{read_file, write_file};
+use rampart_storage::{DirectoryStore, Disk};
 use rampart_types::api::{DiskLimit, PruningWait};
 use rampart_types::crypto::AccountSigner;
 use rampart_types::{
     Action, Announcement, Entry, ErasureTarget, EventKind, MAX_PROTOCOL_VERSION, Record, encode,
 };
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 const BODY: [u8; 100] = [b'e'; 100];
 const POLICY_ACCOUNT: u64 = 101;
@@ -278,23 +278,59 @@ fn a_quorum_waits_for_an_absent_member_with_the_body_which_then_follows_its_seal
     assert_eq!(federation.network.get_process(3).status.storage.missing_shard_count, 0);
 }
 
+/// Returns a stopped member 3 whose first shard has a body that the others have sealed as a stub.
+fn stop_member_before_seal(sealed_count: u64) -> (TestFederation, Entry) {
+    let (mut federation, entry) = commit_body();
+    federation.commit_votes(1, 30);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.erase_body(0..4, &entry);
+    (0..3).for_each(|server| federation.network.restart(server));
+    federation.commit_votes(3, 100);
+    federation.network.run_for(Duration::from_secs(1));
+    federation.network.stop(3);
+    federation.seal_segments(sealed_count);
+    (federation, entry)
+}
+
 #[test]
 fn a_member_that_skips_the_seal_by_a_snapshot_replaces_its_shard_with_the_omitted_body() {
     for sealed_count in [8, 40] {
-        let (mut federation, entry) = commit_body();
-        federation.commit_votes(1, 30);
-        federation.network.run_for(Duration::from_secs(1));
-        federation.erase_body(0..4, &entry);
-        (0..3).for_each(|server| federation.network.restart(server));
-        federation.commit_votes(3, 100);
-        federation.network.run_for(Duration::from_secs(1));
-        federation.network.stop(3);
-        federation.seal_segments(sealed_count);
+        let (mut federation, entry) = stop_member_before_seal(sealed_count);
         federation.network.start(3);
         federation.wait_for_joiner();
         assert!(federation.get_log(3).get_first_position() > entry.position);
         federation.wait_for_shards(3);
     }
+}
+
+#[test]
+fn a_restart_after_the_backfill_does_not_hide_a_shard_with_the_omitted_body() {
+    let (mut federation, entry) = stop_member_before_seal(8);
+    federation.network.servers[3].disk.refuse_new_files(Some("shard-"));
+    federation.network.start(3);
+    federation.wait_for_joiner();
+    assert!(federation.get_log(3).get_first_position() > entry.position);
+    federation.network.run_until(|it| it.get_process(3).log.get_first_position().0 == 1);
+    federation.network.restart(3);
+    federation.network.servers[3].disk.refuse_new_files(None);
+    federation.wait_for_shards(3);
+}
+
+#[test]
+fn a_restart_after_pruning_does_not_hide_a_shard_with_the_omitted_body() {
+    let (mut federation, _) = stop_member_before_seal(8);
+    federation.network.servers[3].config.disk_limit = Some(DiskLimit::Bytes(1));
+    // The check cannot pass the shard without its sealed table.
+    federation.drop_requests(|it| matches!(it, DataRequest::StripeTable { .. }));
+    federation.network.start(3);
+    federation.wait_for_joiner();
+    let installed_position = federation.get_log(3).get_first_position();
+    federation.seal_segments(48);
+    federation.network.run_for(Duration::from_secs(10));
+    assert!(federation.get_log(3).get_first_position() > installed_position + 1000);
+    federation.network.restart(3);
+    federation.drop_requests(|_| false);
+    federation.wait_for_shards(3);
 }
 
 #[test]
@@ -490,4 +526,71 @@ fn members_agree_on_a_generation_that_only_some_have_encoded_in_version_8() {
     federation.activate_version_9();
     federation.commit_seal_records(20);
     assert!(federation.get_sealed_count() > 0);
+}
+
+/// The spare that `rampart storage import` stores, because no source may have the sealed form.
+fn import_first_stripe(federation: &TestFederation, server: usize, entries: &[Entry]) {
+    let directory =
+        Arc::new(DirectoryStore(Arc::new(federation.network.servers[server].disk.clone())));
+    let policy =
+        federation.network.get_process(0).control_state.as_ref().unwrap().get_body_policy();
+    let store = ShardStore { shards: directory.clone(), tables: directory };
+    store.extend_spare(&entries[..16], &policy, &Vec::from_iter(1792..2048)).unwrap();
+}
+
+#[test]
+fn a_shard_is_complete_once_an_import_has_restored_the_stripe_that_its_order_was_sealed_without() {
+    let (mut federation, entry) = commit_body();
+    federation.seal_segments(24);
+    let mut entries = federation.read_log(0);
+    federation.lose_first_stripe();
+    federation.order_erasure(&entry);
+    federation.commit_seal_records(20);
+    let count_missing_shards = |federation: &TestFederation| {
+        [0, 1, 2, 3].map(|server| federation.get_storage(server).missing_shard_count)
+    };
+    assert_eq!(count_missing_shards(&federation), [1; 4]);
+    import_first_stripe(&federation, 1, &entries);
+    federation.network.run_for(Duration::from_secs(120));
+    assert_eq!(count_missing_shards(&federation), [0; 4]);
+    assert!((0..4).all(|server| federation.get_storage(server).shard_error.is_none()));
+
+    // A member that loses its spare stores it again.
+    federation.remove_files(2, "shard-spare-");
+    (2..4).for_each(|server| federation.network.restart(server));
+    federation.network.run_for(Duration::from_secs(60));
+    assert_eq!(count_missing_shards(&federation), [0; 4]);
+    (0..2).for_each(|server| federation.network.stop(server));
+    entries[entry.position.0 as usize - 1] = entry.to_stub();
+    assert!(federation.can_serve_entries(3, &entries[..200]));
+}
+
+#[test]
+#[should_panic(expected = "known issue journal-25")]
+fn the_control_state_does_not_grow_with_the_sealed_orders() {
+    let (mut federation, _) = commit_body();
+    federation.seal_segments(2);
+    let (entries, mut lengths) = (federation.read_log(0), Vec::new());
+    for targets in entries[20..40].chunks(10) {
+        targets.iter().for_each(|target| federation.order_erasure(target));
+        federation.commit_seal_records(3);
+        lengths
+            .push(encode(federation.network.get_process(0).control_state.as_ref().unwrap()).len());
+    }
+    assert!(
+        lengths[1] < lengths[0] + 10 * size_of::<ErasureTarget>(),
+        "known issue journal-25: {lengths:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue journal-26")]
+fn a_seal_lists_no_directory() {
+    let (mut federation, _) = commit_body();
+    federation.seal_segments(2);
+    let disk = federation.network.servers[0].disk.clone();
+    let listing_count = disk.get_listing_count();
+    federation.seal_segments(22);
+    let listing_count = disk.get_listing_count() - listing_count;
+    assert!(listing_count < 20, "known issue journal-26: {listing_count} listings for 20 seals");
 }

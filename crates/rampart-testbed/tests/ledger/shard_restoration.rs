@@ -3,6 +3,7 @@
 use crate::control::sign_record;
 use crate::federation::*;
 use crate::pruning::{prune_history, seal_history};
+use rampart_core::Timestamp;
 use rampart_core::ledger::LedgerInput;
 use rampart_core::ledger::ShardStatus;
 use rampart_core::protocol::{DataRequest, FragmentRequest, FragmentSelection, LedgerMessage};
@@ -300,4 +301,40 @@ fn a_request_is_charged_for_the_fragments_that_are_read_and_not_only_for_its_rep
     federation.network.run_for(Duration::from_secs(5));
     // Each request reads 171 fragments of 64 B.
     assert!((5..15).contains(&reply_count.get()), "{}", reply_count.get());
+}
+
+#[test]
+fn a_restart_does_not_hide_the_damage_that_the_scrubber_has_found() {
+    let (mut federation, _) = prune_history(4);
+    let disk = federation.network.servers[2].disk.clone();
+    disk.flip_bit("shard-0-0", 8 * 500);
+    disk.refuse_new_files(Some("shard-"));
+    while federation.get_storage(2).missing_shard_count == 0 {
+        assert!(federation.network.now < Timestamp::ZERO + Duration::from_secs(600 * 30));
+        federation.network.run_for(Duration::from_secs(60));
+    }
+    federation.network.restart(2);
+    disk.refuse_new_files(None);
+    federation.wait_for_shards(2);
+    assert!(disk.open_file("restoring-shards").is_err());
+}
+
+#[test]
+fn a_shard_with_a_lost_stripe_gets_its_new_indexes_for_the_other_stripes() {
+    let (mut federation, entries) = prune_history(4);
+    (0..4).for_each(|it| federation.network.servers[it].disk.flip_bit("shard-0-0", 8 * 500));
+    // As after a change of members, the shard has other indexes than the assigned ones.
+    federation.write_file(3, "shard-0-0", &federation.read_file(2, "shard-0-0"));
+    federation.network.restart(3);
+    federation.network.run_for(Duration::from_secs(30));
+    (0..2).for_each(|server| federation.network.stop(server));
+    assert!(federation.can_serve_entries(3, &entries[16..]));
+}
+
+#[test]
+#[should_panic(expected = "known issue doc-01")]
+fn pruned_entries_survive_the_loss_of_the_shard_stores_of_three_members() {
+    let (mut federation, entries) = prune_history(4);
+    (1..4).for_each(|server| federation.remove_files(server, "shard-"));
+    assert!(federation.can_serve_entries(0, &entries), "known issue doc-01");
 }

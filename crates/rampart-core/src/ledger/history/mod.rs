@@ -201,9 +201,7 @@ impl History {
             Step::Serving(step) => self.server.handle_step(step, effects),
             Step::Repair(step) => self.repair.handle_step(step, joining, sources, effects),
             Step::Survey(step) => {
-                if self.survey.handle_step(step, effects.now) {
-                    self.repair.start_restoration();
-                }
+                self.repair.merge_record(self.survey.handle_step(step, effects.now))
             }
             Step::Pruning(step) => self.pruner.handle_step(step, &mut self.repair, effects.now),
         }
@@ -235,7 +233,7 @@ impl History {
         let scope = &mut Scope { stores, goal, log, directory, sources, effects };
         self.server.poll(scope, &mut self.fetcher);
         self.repair.update_restoration(scope);
-        self.survey.poll(scope, self.repair.is_restoring());
+        self.survey.poll(scope, self.repair.get_record());
         let is_member = !goal.get_fragment_indexes().is_empty();
         let is_surveying = is_member && is_pruned && self.survey.is_pending();
         let lacks_shards = self.repair.lacks_shards()

@@ -1,12 +1,13 @@
 //! Measures the data directory, and deletes the oldest sealed segment while it exceeds its limit (H3).
 
+use super::shard_check::is_completed_by_spares;
 use super::shard_repair::ShardRepair;
 use super::{RETRY_DELAY, Scope, Step, start_job};
 use crate::ledger::sealing::{HistoryStores, KEPT_SNAPSHOT_COUNT};
 use crate::ledger::{LedgerConfig, StoreError};
 use crate::{Context, Timestamp};
 use rampart_types::api::{DiskLimit, PruningWait, StorageStatus};
-use rampart_types::{Position, Seal};
+use rampart_types::{BodyPolicy, Position, Seal};
 use std::time::Duration;
 
 /// The newest sealed segments that are pruned only to avoid a halt. They continue the kept snapshots.
@@ -42,6 +43,7 @@ struct PruningRules {
     max_position: Position,
     /// The indexes that the segment's shard must have. They are none without room for a shard.
     fragment_indexes: Vec<u16>,
+    policy: BodyPolicy,
     is_enabled: bool,
 }
 
@@ -134,7 +136,10 @@ fn prune_segment(
     };
     if !rules.fragment_indexes.is_empty() {
         let stored = stores.shards.read_sealed_table(&seal)?;
-        let has_shard = |it| stores.shards.has_intact_shard(&it, &rules.fragment_indexes);
+        let has_shard = |it| -> std::io::Result<bool> {
+            Ok(stores.shards.has_intact_shard(&it, &rules.fragment_indexes)?
+                || is_completed_by_spares((stores, &rules.policy), &it, &rules.fragment_indexes)?)
+        };
         if !stored.map_or(Ok(false), has_shard)? {
             return Ok(Outcome::MissingShard(seal));
         }
@@ -261,6 +266,7 @@ impl Pruner {
             retained_segment_count: RETAINED_SEGMENT_COUNT,
             max_position: scope.stores.log.get_log_size() - self.retained_entry_count,
             fragment_indexes: scope.goal.get_fragment_indexes().to_vec(),
+            policy: scope.goal.control_state.get_body_policy(),
             // After a fork, a resume needs the stored log.
             is_enabled: !is_backfilling
                 && scope.log.is_executing()

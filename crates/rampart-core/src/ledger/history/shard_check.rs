@@ -1,10 +1,14 @@
 //! Compares what this disk stores with what the assignments require (H7). All of this runs in jobs.
 
 use super::shard_reports::has_only_upgraded_members;
+use super::shard_survey::RepairRecord;
+use super::stripe::StripeDescriptor;
 use crate::Context;
 use crate::ledger::StoreError;
-use crate::ledger::sealing::{Goal, HistoryStores, MAX_UNSEALED_COUNT};
-use rampart_types::{Entry, FRAGMENT_COUNT, Position, Record, Seal};
+use crate::ledger::sealing::{
+    Goal, HistoryStores, MAX_UNSEALED_COUNT, StoredTable, has_other_stripes,
+};
+use rampart_types::{BodyPolicy, Entry, FRAGMENT_COUNT, Position, Record, Seal};
 use std::{collections::BTreeSet, io};
 
 /// One step ends after this many segments, or after the one that reaches this many entry bytes.
@@ -69,21 +73,22 @@ pub(super) enum ShardDefect {
 pub(super) fn check_shard(
     stores: &HistoryStores,
     seal: &Seal,
-    target: &ShardTarget,
+    (target, policy): (&ShardTarget, &BodyPolicy),
     reads_all: bool,
 ) -> io::Result<Option<ShardDefect>> {
     let stored = stores.shards.read_sealed_table(seal)?;
-    let shard = stored.map(|it| stores.shards.open_shard(&it)).transpose()?.flatten();
-    let Some(shard) = shard else { return Ok(Some(ShardDefect::Missing)) };
+    let shard = stored.as_ref().map(|it| stores.shards.open_shard(it)).transpose()?.flatten();
+    let Some((stored, shard)) = stored.zip(shard) else { return Ok(Some(ShardDefect::Missing)) };
     let indexes = shard.get_indexes();
     let has_indexes = |it: &Vec<u16>| it.iter().all(|index| indexes.binary_search(index).is_ok());
     let is_complete = has_indexes(&target.required_indexes);
+    let verify_stripes = || match reads_all && is_complete {
+        true => shard.verify_shard(),
+        false => shard.verify_last_stripe(),
+    };
     let is_intact = target.assigned_indexes.iter().any(has_indexes)
-        && if reads_all && is_complete {
-            shard.verify_shard()?
-        } else {
-            shard.verify_last_stripe()?
-        };
+        && (verify_stripes()?
+            || is_completed_by_spares((stores, policy), &stored, &target.required_indexes)?);
     Ok(match (is_intact, is_complete) {
         (false, _) => Some(ShardDefect::Missing),
         (true, false) => Some(ShardDefect::Outdated),
@@ -93,17 +98,43 @@ pub(super) fn check_shard(
     })
 }
 
+/// Returns whether the shard of `stored` lacks only stripes whose orders were sealed while they were lost,
+/// and spares have their fragments `indexes`. Their sealed form has an erased body, so no repair can do more.
+pub(super) fn is_completed_by_spares(
+    (stores, policy): (&HistoryStores, &BodyPolicy),
+    stored: &StoredTable,
+    indexes: &[u16],
+) -> io::Result<bool> {
+    let (seal, mut spared_row_indexes) = (stored.seal, Vec::new());
+    let mut position = seal.first_position;
+    while let Some((target, _)) = policy.enacted.iter_targets(position..=seal.last_position).next()
+    {
+        let stripe = StripeDescriptor::new(stored, target.position);
+        position = stripe.get_last_position() + 1;
+        if policy.find_generation(stripe.get_positions()) <= seal.generation
+            && let Some(spare) = stores.shards.read_spares(stripe.get_positions(), policy)?.first()
+            && let Some(spare) = spare.assume_root(stripe.get_max_length())
+            && spare.get_root() != stripe.row.fragment_root
+            && indexes.iter().all(|index| spare.iter_indexes().any(|it| it == *index))
+        {
+            spared_row_indexes.push(stripe.row_index);
+        }
+    }
+    Ok(!spared_row_indexes.is_empty()
+        && has_other_stripes(stores, stored, indexes, &spared_row_indexes)?)
+}
+
 /// Returns whether the shard of `seal` may have been stored before that seal, which a snapshot at
-/// `installed_size` has then skipped. Its table may differ in any stripe (E6), and nothing has compared it.
+/// one of `installed_sizes` has then skipped. Its table may differ in any stripe (E6), and nothing has compared it.
 /// Of the first generations, that concerns only the last [`MAX_UNSEALED_COUNT`] that this member stored.
 fn may_precede_seal(
     stores: &HistoryStores,
     seal: &Seal,
-    installed_size: Position,
+    installed_sizes: &BTreeSet<Position>,
 ) -> io::Result<bool> {
-    if seal.last_position > installed_size {
+    let Some(&installed_size) = installed_sizes.range(seal.last_position..).next() else {
         return Ok(false);
-    }
+    };
     let find_next = |it: &Seal| stores.log.find_seal(it.last_position + 1);
     let later = std::iter::successors(Some(*seal), find_next).nth(MAX_UNSEALED_COUNT as usize);
     match later.filter(|it| it.last_position <= installed_size && seal.generation == Position(0)) {
@@ -114,13 +145,20 @@ fn may_precede_seal(
     }
 }
 
+/// The result of the check of one shard in a pass.
+pub(super) struct CheckedShard {
+    pub seal: Seal,
+    pub defect: Option<ShardDefect>,
+    /// Whether a check of only the last stripe would miss `defect`.
+    pub is_latent: bool,
+}
+
 /// Checks the next sealed segments from `position` on. The result is empty while a table is awaited.
-/// `installed_size` is 0 unless the shards are being restored.
 pub(super) fn check_next_shards(
     (context, stores): (&Context, &HistoryStores),
-    (mut position, installed_size): (Position, Position),
-    target: &ShardTarget,
-) -> io::Result<Vec<(Seal, Option<ShardDefect>)>> {
+    (mut position, record): (Position, &RepairRecord),
+    (target, policy): (&ShardTarget, &BodyPolicy),
+) -> io::Result<Vec<CheckedShard>> {
     let (reads_all, mut results) = (target.holding_record.is_some(), Vec::new());
     let segment_bytes = context.federation.get_parameters().segment_bytes as usize;
     let max_count = if reads_all { MAX_STEP_BYTES.div_ceil(segment_bytes) } else { usize::MAX };
@@ -134,11 +172,16 @@ pub(super) fn check_next_shards(
         {
             break;
         }
-        let mut defect = check_shard(stores, &seal, target, reads_all)?;
-        if defect.is_none() && !reads_all && may_precede_seal(stores, &seal, installed_size)? {
-            defect = check_shard(stores, &seal, target, true)?;
+        let mut defect = check_shard(stores, &seal, (target, policy), reads_all)?;
+        let mut is_latent = false;
+        if defect.is_none()
+            && !reads_all
+            && (record.damaged_positions.contains(&seal.first_position)
+                || may_precede_seal(stores, &seal, &record.installed_sizes)?)
+        {
+            (defect, is_latent) = (check_shard(stores, &seal, (target, policy), true)?, true);
         }
-        results.push((seal, defect));
+        results.push(CheckedShard { seal, defect, is_latent });
         position = seal.last_position + 1;
     }
     Ok(results)

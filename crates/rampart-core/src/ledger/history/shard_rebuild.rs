@@ -145,7 +145,9 @@ impl ShardRebuild {
             self.read_batch(stores, policy)?;
             return Ok(RebuildProgress::Unfinished(self));
         }
-        if self.lost_position.is_none() || self.has_new_stripe || self.old_shard.is_none() {
+        let has_new_indexes =
+            self.old_shard.as_ref().is_none_or(|it| it.get_indexes() != self.get_indexes());
+        if self.lost_position.is_none() || self.has_new_stripe || has_new_indexes {
             stores.shards.record_generation(&self.stored, policy)?;
             self.writer.commit_shard()?;
         }

@@ -3,10 +3,11 @@
 mod download;
 
 use super::shard_check::{
-    ShardDefect, ShardTarget, check_next_shards, check_shard, check_unsealed_entries,
+    CheckedShard, ShardDefect, ShardTarget, check_next_shards, check_shard, check_unsealed_entries,
     has_newest_snapshot,
 };
 use super::shard_rebuild::{RebuildInput, RebuildProgress, ShardRebuild};
+use super::shard_survey::RepairRecord;
 use super::{RETRY_DELAY, Scope, Step, StripeFetcher, start_job};
 use crate::ledger::effects::Effects;
 use crate::ledger::joining::Joining;
@@ -31,7 +32,7 @@ const MAX_ROUND_PAUSE_TIMEOUT_COUNT: u32 = 32;
 
 enum Outcome {
     /// The results of the pass from `checked_size` on.
-    Checked(Vec<(Seal, Option<ShardDefect>)>),
+    Checked(Vec<CheckedShard>),
     Scrubbed(Seal, Option<ShardDefect>),
     CheckedEntries(Position),
     CheckedSnapshot(bool),
@@ -79,10 +80,7 @@ pub(super) struct ShardRepair {
     defects: [BTreeSet<Position>; 3],
     /// Those with a stripe that the members cannot decode. Their rebuilds are still repeated.
     lost_positions: BTreeSet<Position>,
-    /// Set from a loss of shards until a pass has found or rebuilt all that the members can decode.
-    is_restoring: bool,
-    /// The position after which the log started when the restoration did, or at a later installation.
-    installed_size: Position,
+    record: RepairRecord,
     /// Whether the pass is next. It alternates with the rebuilds, so that neither waits for the other to end.
     is_check_due: bool,
     /// The segment whose rebuild waits for its table, and the end of that wait.
@@ -114,8 +112,7 @@ impl ShardRepair {
             executed_number: None,
             defects: Default::default(),
             lost_positions: BTreeSet::new(),
-            is_restoring: false,
-            installed_size: Position(0),
+            record: RepairRecord::default(),
             is_check_due: false,
             awaited_table: None,
             round_pause_timeout_count: 1,
@@ -150,21 +147,31 @@ impl ShardRepair {
 
     /// Returns whether a shard is lost or damaged, and the members may be able to restore it.
     pub fn lacks_shards(&self) -> bool {
-        self.is_restoring
+        self.is_restoring()
             || !self.defects[ShardDefect::Missing as usize].is_subset(&self.lost_positions)
     }
 
     pub fn is_restoring(&self) -> bool {
-        self.is_restoring
+        self.record.is_restoring
     }
 
-    /// Checks all shards again, because some are lost.
-    pub fn start_restoration(&mut self) {
-        if !std::mem::replace(&mut self.is_restoring, true) {
+    pub fn get_record(&self) -> &RepairRecord {
+        &self.record
+    }
+
+    /// Adds the `record` of a survey. If it has anything new, all shards are checked again.
+    pub fn merge_record(&mut self, record: RepairRecord) {
+        if (record.is_restoring && !self.is_restoring())
+            || !record.installed_sizes.is_subset(&self.record.installed_sizes)
+            || !record.damaged_positions.is_empty()
+        {
             // The new target discards the result of a running step.
             self.pass.target = Arc::new(ShardTarget::clone(&self.pass.target));
             (self.pass.checked_size, self.pass.checked_segment_count) = Default::default();
         }
+        self.record.is_restoring |= record.is_restoring;
+        self.record.installed_sizes.extend(record.installed_sizes);
+        self.record.damaged_positions.extend(record.damaged_positions);
     }
 
     /// A log that starts at a snapshot starts a restoration too, because no shard counts without its table.
@@ -177,14 +184,15 @@ impl ShardRepair {
                 || log.find_seal(next_position).is_some()
                 || self.count_repairable_shards() > 0
         };
-        self.is_restoring = is_member
-            && (log.get_missing_table_size() > Position(0)
-                || (self.is_restoring && is_unrestored()));
-        self.installed_size = match (self.is_restoring, self.installed_size) {
-            (false, _) => Position(0),
-            (true, Position(0)) => log.get_first_position() - 1,
-            (true, size) => size.max(log.get_missing_table_size()),
-        };
+        let missing_table_size = log.get_missing_table_size();
+        self.record.is_restoring = is_member
+            && (missing_table_size > Position(0) || (self.is_restoring() && is_unrestored()));
+        let sizes = &mut self.record.installed_sizes;
+        if !self.record.is_restoring {
+            sizes.clear();
+        } else if sizes.last().is_none_or(|it| *it < missing_table_size) {
+            sizes.insert(missing_table_size.max(log.get_first_position() - 1));
+        }
     }
 
     /// Returns the number of sealed segments whose shards the pass has yet to check.
@@ -226,7 +234,18 @@ impl ShardRepair {
         defect.inspect(|it| _ = self.defects[*it as usize].insert(seal.first_position));
         if !self.is_missing(seal) {
             self.lost_positions.remove(&seal.first_position);
+            // A resume may have moved the segment's start.
+            let positions = seal.first_position..=seal.last_position;
+            self.record.damaged_positions.retain(|it| !positions.contains(it));
         }
+    }
+
+    /// Like [`Self::record_defect`], for a defect that the pass after a restart would not find.
+    fn record_latent_defect(&mut self, seal: &Seal, defect: Option<ShardDefect>) {
+        if defect == Some(ShardDefect::Missing) {
+            self.record.damaged_positions.insert(seal.first_position);
+        }
+        self.record_defect(seal, defect);
     }
 
     pub fn handle_reply(&mut self, sender: ServerIndex, reply: &FragmentReply) {
@@ -256,16 +275,18 @@ impl ShardRepair {
                 pass.next_check_at = effects.now + table_pause
             }
             Outcome::Checked(results) => {
-                for (seal, defect) in results {
+                for CheckedShard { seal, defect, is_latent } in results {
                     // Only a full read can show that a damaged shard has been replaced.
-                    if defect == Some(ShardDefect::Missing) || !self.is_missing(&seal) {
+                    if is_latent {
+                        self.record_latent_defect(&seal, defect);
+                    } else if defect == Some(ShardDefect::Missing) || !self.is_missing(&seal) {
                         self.record_defect(&seal, defect);
                     }
                     self.pass.checked_size = seal.last_position;
                     self.pass.checked_segment_count = seal.segment_index + 1;
                 }
             }
-            Outcome::Scrubbed(seal, defect) => self.record_defect(&seal, defect),
+            Outcome::Scrubbed(seal, defect) => self.record_latent_defect(&seal, defect),
             Outcome::CheckedEntries(size)
                 if size > pass.checked_size.max(pass.entry_checked_size) =>
             {
@@ -409,9 +430,10 @@ impl ShardRepair {
             return false;
         }
         self.is_check_due = false;
-        let positions = (position, self.installed_size);
-        self.start_step(scope, move |stores, _, target| {
-            check_next_shards(stores, positions, target).map(Outcome::Checked)
+        let record = self.record.clone();
+        self.start_step(scope, move |stores, goal, target| {
+            let policy = goal.control_state.get_body_policy();
+            check_next_shards(stores, (position, &record), (target, &policy)).map(Outcome::Checked)
         });
         true
     }
@@ -452,7 +474,8 @@ impl ShardRepair {
             let Some(stored) = stores.shards.read_sealed_table(&seal)? else {
                 return Ok(Outcome::MissingTable(seal));
             };
-            if check_shard(stores, &seal, target, true)?.is_none() {
+            let policy = goal.control_state.get_body_policy();
+            if check_shard(stores, &seal, (target, &policy), true)?.is_none() {
                 return Ok(Outcome::Rebuilt(seal));
             }
             advance_rebuild(
@@ -514,8 +537,9 @@ impl ShardRepair {
         let segment_count = scope.goal.control_state.get_seals().get_sealed_segment_count().max(1);
         let interval = SCRUB_DURATION.div_f64(segment_count as f64).min(MAX_SCRUB_INTERVAL);
         (self.scrubbed_position, self.next_scrub_at) = (seal.last_position.0, Some(now + interval));
-        self.start_step(scope, move |(_, stores), _, target| {
-            Ok(Outcome::Scrubbed(seal, check_shard(stores, &seal, target, true)?))
+        self.start_step(scope, move |(_, stores), goal, target| {
+            let policy = goal.control_state.get_body_policy();
+            Ok(Outcome::Scrubbed(seal, check_shard(stores, &seal, (target, &policy), true)?))
         });
     }
 }

@@ -3,26 +3,37 @@
 use super::{RETRY_DELAY, Scope, Step, start_job};
 use crate::Timestamp;
 use crate::ledger::sealing::HistoryStores;
+use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_types::Position;
-use std::io;
+use std::{collections::BTreeSet, io};
 
-/// Exists in the data directory during a restoration. After a restart, the listing alone could not
-/// tell the shards that are not checked yet from the others.
+/// Holds the [`RepairRecord`] in the data directory, unless that is empty.
 const MARKER_NAME: &str = "restoring-shards";
+
+/// What the repair must know after a restart, and neither the listing nor a shard's last stripe shows.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RepairRecord {
+    /// Set from a loss of shards until a pass has found or rebuilt all that the members can decode.
+    pub is_restoring: bool,
+    /// The positions after which the log started when the restoration did, and at later installations.
+    pub installed_sizes: BTreeSet<Position>,
+    /// The first positions of the segments whose shards have failed a full read, until they are rebuilt.
+    pub damaged_positions: BTreeSet<Position>,
+}
 
 pub(in crate::ledger) struct SurveyStep(io::Result<Outcome>);
 
 enum Outcome {
-    Surveyed { store_revision: Option<u64>, is_marked: bool, has_all_shards: bool },
-    Marked(bool),
+    Surveyed { store_revision: Option<u64>, record: RepairRecord, has_all_shards: bool },
+    Stored(RepairRecord),
 }
 
 #[derive(Default)]
 pub(super) struct ShardSurvey {
     /// The revision of the shard store at the last survey.
     store_revision: Option<u64>,
-    /// Whether the marker exists, once a survey has read that.
-    is_marked: Option<bool>,
+    /// The contents of the marker, once a survey has read them.
+    stored_record: Option<RepairRecord>,
     has_job: bool,
     retry_at: Timestamp,
 }
@@ -52,55 +63,61 @@ fn has_shards_of_pruned_segments(stores: &HistoryStores, own_indexes: &[u16]) ->
 
 /// An outage of the shard store is no loss. Its end changes the revision, so the survey is repeated.
 fn run_survey(stores: &HistoryStores, own_indexes: &[u16]) -> io::Result<Outcome> {
-    let is_marked = stores.shards.tables.read_object(MARKER_NAME, 0..0)?.is_some();
+    // A damaged marker starts a restoration.
+    let is_restoring = stores.shards.tables.read_object(MARKER_NAME, 0..0)?.is_some();
+    let record = (stores.shards.tables.read_value(MARKER_NAME)?)
+        .unwrap_or(RepairRecord { is_restoring, ..RepairRecord::default() });
     let store_revision = stores.shards.shards.get_revision();
     let result = store_revision.map(|_| has_shards_of_pruned_segments(stores, own_indexes));
     let has_all_shards = !matches!(result, Some(Ok(false)));
-    Ok(Outcome::Surveyed { store_revision, is_marked, has_all_shards })
+    Ok(Outcome::Surveyed { store_revision, record, has_all_shards })
 }
 
-fn set_marker(stores: &HistoryStores, is_marked: bool) -> io::Result<Outcome> {
-    match is_marked {
-        true => stores.shards.tables.write_object(MARKER_NAME, &[])?,
-        false => stores.shards.tables.remove_object(MARKER_NAME)?,
+fn store_record(stores: &HistoryStores, record: RepairRecord) -> io::Result<Outcome> {
+    match record == RepairRecord::default() {
+        true => stores.shards.tables.remove_object(MARKER_NAME)?,
+        false => stores.shards.tables.write_value(MARKER_NAME, &record)?,
     }
-    Ok(Outcome::Marked(is_marked))
+    Ok(Outcome::Stored(record))
 }
 
 impl ShardSurvey {
     pub fn is_pending(&self) -> bool {
-        self.is_marked.is_none()
+        self.stored_record.is_none()
     }
 
-    /// Returns whether shards are lost, or a restoration was unfinished at the start.
-    pub fn handle_step(&mut self, SurveyStep(result): SurveyStep, now: Timestamp) -> bool {
+    /// Returns what the repair must add to its record: lost shards, and the work that a restart has interrupted.
+    pub fn handle_step(&mut self, SurveyStep(result): SurveyStep, now: Timestamp) -> RepairRecord {
         self.has_job = false;
         match result {
-            Ok(Outcome::Surveyed { store_revision, is_marked, has_all_shards }) => {
+            Ok(Outcome::Surveyed { store_revision, record, has_all_shards }) => {
                 self.store_revision = store_revision;
-                let is_first = self.is_marked.replace(is_marked).is_none();
-                return !has_all_shards || (is_first && is_marked);
+                let is_first = self.stored_record.replace(record.clone()).is_none();
+                let mut record = if is_first { record } else { RepairRecord::default() };
+                record.is_restoring |= !has_all_shards;
+                return record;
             }
-            Ok(Outcome::Marked(is_marked)) => self.is_marked = Some(is_marked),
+            Ok(Outcome::Stored(record)) => self.stored_record = Some(record),
             Err(_) => self.retry_at = now + RETRY_DELAY,
         }
-        false
+        RepairRecord::default()
     }
 
-    /// Surveys each revision of the shard store, and keeps the marker for as long as `is_restoring`.
-    pub fn poll(&mut self, scope: &mut Scope, is_restoring: bool) {
+    /// Surveys each revision of the shard store, and stores each change of the repair's `record`.
+    pub fn poll(&mut self, scope: &mut Scope, record: &RepairRecord) {
         let revision = scope.stores.shards.shards.get_revision();
         let is_survey_due = self.is_pending() || self.store_revision != revision;
-        if self.has_job || !(is_survey_due || self.is_marked != Some(is_restoring)) {
+        if self.has_job || !(is_survey_due || self.stored_record.as_ref() != Some(record)) {
             return;
         }
         let own_indexes = scope.goal.get_fragment_indexes().to_vec();
         if !own_indexes.is_empty() && scope.effects.check_deadline(self.retry_at) {
             self.has_job = true;
+            let record = record.clone();
             start_job(scope.stores, scope.effects, move |_, stores| {
                 Step::Survey(SurveyStep(match is_survey_due {
                     true => run_survey(stores, &own_indexes),
-                    false => set_marker(stores, is_restoring),
+                    false => store_record(stores, record),
                 }))
             });
         }

@@ -187,7 +187,7 @@ impl GenerationBuilder {
 }
 
 /// Like [`super::ShardStore::has_intact_shard`], but ignores the stripes of `skipped_row_indexes`.
-pub(super) fn has_other_stripes(
+pub(in crate::ledger) fn has_other_stripes(
     stores: &HistoryStores,
     stored: &StoredTable,
     indexes: &[u16],

@@ -14,6 +14,7 @@ mod version_proposer;
 mod worker;
 
 pub(super) use canonical::encode_canonical_entry;
+pub(super) use generation::has_other_stripes;
 pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};

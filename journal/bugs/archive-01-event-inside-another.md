@@ -1,4 +1,4 @@
-# erase-20: an order destroyed an archived event that contained the erased one
+# archive-01: an order destroyed an archived event that contained the erased one
 
 - **Found by:** a model's reading, after a tester had noted that the removal from `archived-*` ignores positions.
 - **How it showed:** the body of a post was the encoding of another event. An order for the inner event zeroed those bytes in the archived post, whose ID and signature then failed. The file can be its only copy.
