@@ -20,3 +20,4 @@ A void generation can have a higher position than the repeated order. The first 
 Each table therefore records the orders that it derives from, and is replaced once the certified generation is not among them.
 
 Repair takes a stripe that only void shards have for lost. Otherwise members that start at a snapshot would not be `current` until the order is repeated.
+It first stores its fragments of the void form in a spare ([ops-53](bugs/ops-53-replaced-disks-lose-a-void-stripe.md)).

@@ -7,4 +7,4 @@
 - **Rejected:** a command that moves all files but the shards. It cannot be atomic if `data/` is a mount point, a half-moved directory could start, and it would not help operators who have already moved theirs.
 - **Test:** `imports::an_import_returns_the_shards_of_a_data_directory_that_was_moved_away` in `sealing`.
 - **Cost:** those entries are unreadable between the resume and the import.
-- **Not covered:** a stripe that an order has changed on only one branch has another form in the moved shards. The import restores the other stripes of its segment, and fails.
+- **Later:** [ops-51](ops-51-import-skips-a-changed-stripe.md) covers a stripe that an order has changed on only one branch.

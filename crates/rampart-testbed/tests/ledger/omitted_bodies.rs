@@ -317,19 +317,16 @@ fn a_restart_after_the_backfill_does_not_hide_a_shard_with_the_omitted_body() {
 }
 
 #[test]
-fn a_restart_after_pruning_does_not_hide_a_shard_with_the_omitted_body() {
-    let (mut federation, _) = stop_member_before_seal(8);
+fn a_restart_after_the_later_repairs_does_not_hide_a_shard_with_the_omitted_body() {
+    let (mut federation, _) = stop_member_before_seal(40);
     federation.network.servers[3].config.disk_limit = Some(DiskLimit::Bytes(1));
-    // The check cannot pass the shard without its sealed table.
-    federation.drop_requests(|it| matches!(it, DataRequest::StripeTable { .. }));
+    federation.network.servers[3].disk.refuse_new_files(Some("shard-0-"));
     federation.network.start(3);
     federation.wait_for_joiner();
-    let installed_position = federation.get_log(3).get_first_position();
-    federation.seal_segments(48);
-    federation.network.run_for(Duration::from_secs(10));
-    assert!(federation.get_log(3).get_first_position() > installed_position + 1000);
+    federation.network.run_for(Duration::from_secs(60));
+    assert_eq!(federation.count_shards(3) + 1, federation.get_sealed_count());
     federation.network.restart(3);
-    federation.drop_requests(|_| false);
+    federation.network.servers[3].disk.refuse_new_files(None);
     federation.wait_for_shards(3);
 }
 
@@ -391,8 +388,8 @@ fn a_lost_stripe_blocks_no_new_generation() {
 }
 
 /// A shard store outlasts the rollback of a resume, and release 0.4.0 has stored no table in it.
-#[test]
-fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_is_repeated() {
+/// Returns such members, their entries, the target of the void order, and the name of its shards.
+fn void_sealed_order() -> (TestFederation, Vec<Entry>, Entry, String) {
     let prune_body = || {
         let (mut federation, entry) = commit_body();
         federation.seal_segments(24);
@@ -416,6 +413,31 @@ fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_i
     (0..4).for_each(|server| kept.network.restart(server));
     kept.network.run_for(Duration::from_secs(5));
     entries[entry.position.0 as usize - 1] = entry.to_stub();
+    (kept, entries, entry, name)
+}
+
+#[test]
+fn members_that_are_wiped_in_turn_keep_the_stripe_of_a_void_order_until_it_is_repeated() {
+    let (mut federation, entries, entry, _) = void_sealed_order();
+    for server in 0..4 {
+        federation.replace_disk(server);
+        federation.network.run_until(|it| !it.get_process(server).status.shards.is_awaiting_shards);
+    }
+    (0..2).for_each(|server| federation.network.stop(server));
+    assert!(federation.can_serve_entries(3, &entries[entry.position.0 as usize - 1..200]));
+    (0..2).for_each(|server| federation.network.start(server));
+    federation.order_erasure(&entry);
+    federation.commit_seal_records(20);
+    assert!(
+        federation.network.servers.iter().all(|it| it.disk.open_file("shard-spare-1-0").is_err())
+    );
+    assert!(federation.can_serve_entries(2, &entries[..200]));
+    assert!((0..4).all(|server| federation.get_storage(server).missing_shard_count == 0));
+}
+
+#[test]
+fn the_shards_of_a_void_order_are_readable_without_their_table_until_the_order_is_repeated() {
+    let (mut kept, entries, entry, name) = void_sealed_order();
     assert!(kept.can_serve_entries(1, &entries[entry.position.0 as usize - 1..200]));
     // A stripe is not lost while the replies about its void form are outstanding.
     kept.drop_requests(|request| {

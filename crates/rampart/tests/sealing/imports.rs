@@ -6,10 +6,12 @@ use crate::support::{
     TestCluster, command::run_rampart, mirror::TestMirror, probe::Probe, wait_until,
 };
 use crate::{register_accounts, wait_for_seals};
+use rampart_core::ledger::sealing::ShardStore;
 use rampart_server::stores::HistorySource;
+use rampart_storage::{DirectoryStore, FileDisk};
 use rampart_types::api::DiskLimit;
 use rampart_types::{Entry, Position};
-use std::fs;
+use std::{fs, sync::Arc};
 
 fn format_url(cluster: &TestCluster, name: &str) -> String {
     format!("file://{}/{name}", cluster.get_directory().display())
@@ -159,4 +161,116 @@ fn an_import_returns_the_shards_of_a_data_directory_that_was_moved_away() {
     let report = run_rampart(&directory, &format!("{arguments} --home server-3 --json"));
     assert_eq!(report.expect_json(0)["imported_shard_count"], 1);
     assert_eq!(read_first_stripe(&cluster, &cluster.get_url(0)), expected);
+}
+
+/// Copies the first segment's shard and table of `server`, and returns the arguments that import them.
+fn copy_first_shard(cluster: &TestCluster, server: usize) -> String {
+    let name = format!("moved-{server}");
+    let (source, target) =
+        (cluster.get_home(server).join("data"), cluster.get_directory().join(&name));
+    fs::create_dir(&target).unwrap();
+    for file_name in ["shard-0-0", "table-0-0"] {
+        fs::copy(source.join(file_name), target.join(file_name)).unwrap();
+    }
+    format!("storage import {} --home server-{server} --segment 0", format_url(cluster, &name))
+}
+
+fn approve_order(cluster: &TestCluster, position: Position) {
+    let url = cluster.get_url(0);
+    let arguments = format!("erasure approve --server {url} --key key.json --position {position}");
+    run_rampart(cluster.get_directory(), &arguments).expect_success();
+    wait_for_new_generation(cluster);
+}
+
+/// Only the discarded branch of a fork has the order, so its shards lack the sealed form of one stripe.
+#[test]
+fn an_import_keeps_the_fragments_of_a_stripe_that_a_void_order_has_changed() {
+    let (mut cluster, position) = prune_post(8);
+    let directory = cluster.get_directory().to_owned();
+    let mut expected = read_first_stripe(&cluster, &format_url(&cluster, "export"));
+    expected[position.0 as usize - 1].remove_body();
+    for server in [1, 2] {
+        cluster.kill(server);
+        let data = cluster.get_home(server).join("data");
+        let old_data = directory.join(format!("old-{server}"));
+        fs::create_dir(&old_data).unwrap();
+        for name in fs::read_dir(&data).unwrap().map(|it| it.unwrap().file_name()) {
+            if name != "shard-0-0" {
+                fs::copy(data.join(&name), old_data.join(&name)).unwrap();
+            }
+        }
+        cluster.start_server(server);
+    }
+    approve_order(&cluster, position);
+    (0..4).for_each(|server| cluster.kill(server));
+    let [mut fragments, other_fragments] = [1, 2].map(|server| {
+        let (data, name) = (cluster.get_home(server).join("data"), format!("moved-{server}"));
+        fs::rename(&data, directory.join(&name)).unwrap();
+        fs::rename(directory.join(format!("old-{server}")), &data).unwrap();
+        let url = format_url(&cluster, &name);
+        run_rampart(
+            &directory,
+            &format!("storage import {url} --home server-{server} --segment 0"),
+        )
+        .expect_success();
+        let objects = Arc::new(DirectoryStore(Arc::new(FileDisk::open(&data).unwrap())));
+        let store = ShardStore { shards: objects.clone(), tables: objects };
+        store.read_spare(Position(1), Position(0)).unwrap().unwrap().assume_root(1 << 20).unwrap()
+    });
+    fragments.merge(other_fragments);
+    let mut bytes = Vec::new();
+    expected.iter().for_each(|entry| entry.encode_into(&mut bytes));
+    assert!(fragments.decode_stripe().unwrap().starts_with(&bytes));
+}
+
+/// Imports shards from before an order on two members, after the loss of all later ones.
+fn import_shards_with_erased_body(is_lost_before_order: bool) {
+    let (mut cluster, position) = prune_post(9);
+    let directory = cluster.get_directory().to_owned();
+    run_rampart(&directory, "proposal create --home server-0 --protocol-version 9")
+        .expect_success();
+    // Server 0 caches the stripe, from which `erasure approve` needs the entry.
+    let mut expected = read_first_stripe(&cluster, &cluster.get_url(0));
+    expected[position.0 as usize - 1].remove_body();
+    let imports = [1, 2].map(|server| copy_first_shard(&cluster, server));
+    let data = [0, 1, 2, 3].map(|server| cluster.get_home(server).join("data"));
+    if is_lost_before_order {
+        data[1..].iter().for_each(|it| fs::remove_file(it.join("shard-0-0")).unwrap());
+    }
+    approve_order(&cluster, position);
+    for server in (0..4).filter(|_| !is_lost_before_order) {
+        cluster.kill(server);
+        let url = format_url(&cluster, &format!("server-{server}/data"));
+        for name in [list_shards(&cluster, server), list_objects(&url, "shard-spare-")].concat() {
+            fs::remove_file(data[server].join(name)).unwrap();
+        }
+    }
+    if !is_lost_before_order {
+        (0..4).for_each(|server| cluster.start_server(server));
+        cluster.wait_until_current(&[0, 1, 2, 3]);
+    }
+    run_rampart(&directory, &imports[0]).expect_failure(1, "repeat this command");
+    wait_until("both imports have succeeded", || {
+        imports.each_ref().map(|it| run_rampart(&directory, it).exit_code) == [Some(0); 2]
+    });
+    for server in [1, 2] {
+        let original = fs::read(directory.join(format!("moved-{server}/shard-0-0"))).unwrap();
+        for name in list_shards(&cluster, server).iter().filter(|it| !it.ends_with(".tmp")) {
+            assert!(fs::read(data[server].join(name)).unwrap() != original, "{name} has the body");
+        }
+        assert!(!data[server].join("shard-spare-1-0").exists());
+    }
+    // Server 1 supplies the stripe alone, because no other member need have finished its repair.
+    [0, 2].into_iter().for_each(|server| cluster.kill(server));
+    assert_eq!(read_first_stripe(&cluster, &cluster.get_url(3)), expected);
+}
+
+#[test]
+fn an_import_of_shards_does_not_return_the_body_of_an_order_that_was_sealed_without_its_stripe() {
+    import_shards_with_erased_body(true);
+}
+
+#[test]
+fn an_import_of_shards_from_before_an_order_restores_the_new_generation() {
+    import_shards_with_erased_body(false);
 }

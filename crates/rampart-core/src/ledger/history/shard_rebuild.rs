@@ -4,7 +4,9 @@ use super::compute_reserve;
 use super::shard_check::ShardTarget;
 use super::stripe::{SealedStripe, StripeDescriptor, merge_fragments};
 use crate::ledger::log::ignore_read_error;
-use crate::ledger::sealing::{HistoryStores, ShardReader, ShardWriter, StoredTable};
+use crate::ledger::sealing::{
+    DECODING_INDEXES, HistoryStores, ShardReader, ShardWriter, StoredTable,
+};
 use rampart_types::fragments::{FragmentSet, VerifiedFragments};
 use rampart_types::{BodyPolicy, Position, ServerIndex, ServerSet};
 use std::{io, sync::Arc};
@@ -107,10 +109,22 @@ impl ShardRebuild {
         inputs: Vec<(Position, RebuildInput)>,
     ) -> io::Result<RebuildProgress> {
         for (position, input) in inputs {
-            if let RebuildInput::Lost(Some(stripe)) = &input
-                && stripe.has_only_final_stubs(policy)
+            let positions = StripeDescriptor::new(&self.stored, position).get_positions();
+            if policy.find_generation(positions) > Position(0)
+                && stores.shards.read_spare(position, Position(0))?.is_some()
             {
-                // The sealed form has an erased body, so no shard can ever have this stripe again.
+                match &input {
+                    RebuildInput::Stripe(it) | RebuildInput::Lost(Some(it)) => {
+                        replace_initial_spare(stores, policy, it)?
+                    }
+                    // Only the whole stripe can replace that spare.
+                    RebuildInput::Fragments(..) => continue,
+                    RebuildInput::Lost(None) => {}
+                }
+            }
+            if let RebuildInput::Lost(Some(stripe)) = &input {
+                // The sealed form has a body that an enacted or a void order has erased, so no shard can
+                // have this stripe again. Its holders may be replaced once this member is `current`.
                 stores.shards.extend_spare(&stripe.entries, policy, self.get_indexes())?;
             }
             self.add_input(position, input);
@@ -156,7 +170,9 @@ impl ShardRebuild {
 
     fn add_input(&mut self, position: Position, input: RebuildInput) {
         let slot = self.batch.iter_mut().find(|it| it.descriptor.get_first_position() == position);
-        let Some(Slot { descriptor, fragments: known, is_lost, .. }) = slot else { return };
+        let Some(Slot { descriptor, fragments: known, is_lost, .. }) = slot else {
+            return;
+        };
         let fragments = match input {
             RebuildInput::Lost(_) => return *is_lost = true,
             RebuildInput::Stripe(it) => {
@@ -203,4 +219,18 @@ impl ShardRebuild {
         }
         Ok(())
     }
+}
+
+/// Removes the spare of generation 0 of `stripe`, which may have an erased body. The peers may still need
+/// it to decode, and cannot combine it with another form, so its replacement decodes the stripe alone.
+fn replace_initial_spare(
+    stores: &HistoryStores,
+    policy: &BodyPolicy,
+    stripe: &SealedStripe,
+) -> io::Result<()> {
+    if stripe.is_canonical || stripe.has_only_final_stubs(policy) {
+        stores.shards.extend_spare(&stripe.entries, policy, &Vec::from_iter(DECODING_INDEXES))?;
+        stores.shards.set_initial_spare(*stripe.get_positions().start(), None)?;
+    }
+    Ok(())
 }

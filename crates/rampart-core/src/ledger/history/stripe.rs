@@ -177,12 +177,15 @@ pub(super) fn read_other_encoding(
     descriptor: &StripeDescriptor,
 ) -> std::io::Result<Option<VerifiedFragments>> {
     let (row_index, row) = (descriptor.row_index, descriptor.row);
-    let shard = stores.shards.read_other_generation(stored, row_index, |it| *it != row)?;
+    let shard = stores.shards.read_other_generation(stored, row_index, |it, _| *it != row)?;
     let spares = stores.shards.read_spares(descriptor.get_positions(), policy)?;
     let spares = spares.iter().filter_map(|it| it.assume_root(descriptor.get_max_length()));
-    let mut sets: Vec<_> =
-        spares.filter(|it| it.get_root() != row.fragment_root).chain(shard).collect();
-    // A requester takes one form from each server.
+    // It may be the sealed form with an erased body, which must not return to the shards.
+    let initial_spare = stores.shards.read_spare(descriptor.get_first_position(), Position(0))?;
+    let initial_spare = initial_spare.and_then(|it| it.assume_root(descriptor.get_max_length()));
+    let spares = spares.filter(|it| it.get_root() != row.fragment_root);
+    let mut sets: Vec<_> = spares.chain(initial_spare).chain(shard).collect();
+    // A requester takes one form from each server. The last of equally large ones has the most holders.
     let largest = sets.iter().max_by_key(|it| it.iter_indexes().len());
     let Some(root) = largest.map(VerifiedFragments::get_root) else { return Ok(None) };
     sets.retain(|it| it.get_root() == root);

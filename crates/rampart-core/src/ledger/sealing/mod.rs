@@ -19,7 +19,7 @@ pub(super) use resealer::{Resealer, ResealingJob, ResealingResult};
 pub use sealer::SealingStatus;
 pub(super) use sealer::{Sealer, SealingJob, SealingResult};
 pub(super) use shard_store::count_spare_fragments;
-pub use shard_store::{ShardReader, ShardStore, ShardWriter, StoredTable};
+pub use shard_store::{DECODING_INDEXES, ShardReader, ShardStore, ShardWriter, StoredTable};
 pub use version_proposer::VersionProposer;
 pub use worker::KEPT_SNAPSHOT_COUNT;
 pub(super) use worker::{Goal, MAX_UNSEALED_COUNT};

@@ -306,7 +306,7 @@ impl ResealingWorker {
         match (builder.get_required_stripe(), input) {
             (None, _) if builder.is_complete() => return builder.store_generation(&self.stores),
             (None, _) => builder.copy_stripes()?,
-            (Some(_), Input::Entries(entries, _)) => {
+            (Some(positions), Input::Entries(entries, _)) => {
                 let task = &mut self.tasks[0];
                 let sealed = match task.is_sealed && generation == task.seal.generation {
                     true => self.stores.shards.read_sealed_table(&task.seal)?,
@@ -316,14 +316,13 @@ impl ResealingWorker {
                     builder.encode_stripe(&entries, &omitted_positions, sealed.as_ref())?;
                 task.skipped_row_indexes.extend(skipped_row_index);
                 // Until its first seal, and for a while after that, members store the whole segment.
-                if task.is_sealed && skipped_row_index.is_none() {
-                    let state = &goal.control_state;
+                let (state, policy) = (&goal.control_state, goal.control_state.get_body_policy());
+                if task.is_sealed
+                    && skipped_row_index.is_none()
+                    && policy.find_generation(positions) > Position(0)
+                {
                     let indexes = select_spare_indexes(state.get_configuration());
-                    self.stores.shards.extend_spare(
-                        &entries,
-                        &state.get_body_policy(),
-                        &indexes,
-                    )?;
+                    self.stores.shards.extend_spare(&entries, &policy, &indexes)?;
                 }
             }
             // Other members may encode the stripe. A lost one keeps its row in the new generation.

@@ -9,6 +9,7 @@ mod layout;
 mod other_generations;
 mod spares;
 
+pub use spares::DECODING_INDEXES;
 pub(in crate::ledger) use spares::count_spare_fragments;
 pub(super) use spares::select_spare_indexes;
 
@@ -17,7 +18,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use other_generations::format_replaced_table_name;
 use rampart_types::fragments::{FragmentSet, VerifiedFragments, compute_fragment_length};
 use rampart_types::{FRAGMENT_COUNT, Position, Seal, StripeRow, StripeTable, encode};
-use std::{collections::BTreeMap, collections::BTreeSet, io, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap, collections::BTreeSet, io, ops::Range, ops::RangeInclusive, sync::Arc,
+};
 
 const MAX_HEADER_BYTES: u64 = (size_of::<u32>() + FRAGMENT_COUNT * size_of::<u16>()) as u64;
 /// The size of the reads that verify a whole shard.
@@ -28,6 +31,16 @@ const VERIFIED_BYTES_PER_READ: u64 = 4 << 20;
 pub struct StoredTable {
     pub seal: Seal,
     pub table: StripeTable,
+}
+
+impl StoredTable {
+    /// Returns the positions of the stripe `row_index`.
+    pub fn get_stripe_positions(&self, row_index: usize) -> RangeInclusive<Position> {
+        let Seal { first_position, last_position, .. } = self.seal;
+        let entry_count = (last_position.0 + 1 - first_position.0) / self.table.rows.len() as u64;
+        let first = first_position + row_index as u64 * entry_count;
+        first..=first + (entry_count - 1)
+    }
 }
 
 /// Reads and writes shards and stripe tables. A read returns `None` for what is missing or corrupt.
@@ -275,7 +288,7 @@ impl ShardWriter {
         self.writer.append_bytes(&vec![0; compute_stripe_length(&self.indexes, proof_length, row)])
     }
 
-    /// Like [`Self::append_lost_stripe`], for a stripe whose stored spare decodes it.
+    /// Like [`Self::append_lost_stripe`], for a stripe that a stored spare replaces.
     pub fn append_spared_stripe(
         &mut self,
         table: &StripeTable,

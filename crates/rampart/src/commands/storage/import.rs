@@ -1,22 +1,17 @@
 //! `rampart storage import`: computes or copies shards, which the stripe tables confirm.
 
 use crate::output::{Output, create_progress_bar, print_diagnostic};
-use anyhow::{Context as _, Result, bail, ensure};
-use rampart_core::ledger::sealing::{ShardStore, ShardWriter, StoredTable};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use rampart_core::ledger::sealing::{DECODING_INDEXES, ShardStore, ShardWriter, StoredTable};
 use rampart_server::Home;
 use rampart_server::stores::{HistorySource, ShardLocations, StoreUrl};
 use rampart_storage::{DirectoryStore, ErasedEvents, FileDisk, read_stored_control_state};
-use rampart_types::fragments::{FragmentSet, encode_stripe};
+use rampart_types::fragments::{FragmentSet, VerifiedFragments, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
-use rampart_types::{
-    BodyPolicy, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Federation, Position, StripeRow,
-};
+use rampart_types::{BodyPolicy, Entry, Federation, Position, StripeRow};
 use rayon::prelude::*;
-use std::{io, ops::Range, path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
-/// They decode a stripe. No assignment has the last one, so a server keeps a shard with all of them.
-const DECODING_INDEXES: Range<u16> =
-    (FRAGMENT_COUNT - DECODING_FRAGMENT_COUNT) as u16..FRAGMENT_COUNT as u16;
 /// The bytes of the stripes that are encoded in parallel.
 const BATCH_BYTES: u64 = 32 << 20;
 
@@ -135,12 +130,26 @@ impl Importer {
         let stored = self.shards.read_table(index, generation)?;
         let stored =
             stored.context("its stripe table is missing; the running server fetches it")?;
-        if self.shards.has_intact_shard(&stored, indexes)? {
-            return Ok(false);
+        let is_intact = self.shards.has_intact_shard(&stored, indexes)?;
+        if !is_intact {
+            self.write_shard(&stored, indexes)?;
         }
+        // The repair removes these spares, but an earlier import may have overtaken it.
+        for positions in (0..stored.table.rows.len()).map(|it| stored.get_stripe_positions(it)) {
+            if (Position(1)..=generation).contains(&self.policy.find_generation(positions.clone()))
+            {
+                self.shards.set_initial_spare(*positions.start(), None)?;
+            }
+        }
+        Ok(!is_intact)
+    }
+
+    /// Fails if a stripe stays missing. The shard then has the others.
+    fn write_shard(&mut self, stored: &StoredTable, indexes: &[u16]) -> Result<()> {
+        let (index, generation) = (stored.seal.segment_index, stored.seal.generation);
         let writer = self.shards.extend_shard(index, generation, indexes)?;
         let indexes = writer.get_indexes().to_vec();
-        let (shards, stored) = (&self.shards, &stored);
+        let shards = &self.shards;
         let mut shard = ImportedShard { shards, stored, writer, errors: Vec::new() };
         match &mut self.source {
             Source::Entries(source) => {
@@ -149,14 +158,14 @@ impl Importer {
                     .encode_shard(source, &mut shard)?
             }
             Source::Shards(source) => (0..stored.table.rows.len()).try_for_each(|row_index| {
-                let fragments = read_fragments(source, (stored, row_index), &indexes)?;
-                let message = "the source lacks this member's fragments of a stripe";
-                shard.append_stripe(row_index, fragments.map(Some).context(message))
+                let fragments =
+                    copy_stripe((source, shards), (stored, row_index), &self.policy, &indexes)?;
+                shard.append_stripe(row_index, fragments)
             })?,
         }
         let ImportedShard { writer, errors, .. } = shard;
         let (missing_count, stripe_count) = (errors.len(), stored.table.rows.len());
-        let result = errors.into_iter().next().map_or(Ok(true), Err);
+        let result = errors.into_iter().next().map_or(Ok(()), Err);
         if missing_count == stripe_count {
             return result;
         }
@@ -164,7 +173,7 @@ impl Importer {
         match writer.commit_shard() {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
             // The server has added indexes meanwhile.
-            Err(_) if missing_count == 0 => self.restore_shard(index, generation, &indexes),
+            Err(_) if missing_count == 0 => self.write_shard(stored, &indexes),
             // The stored shard has some fragments of a missing stripe, and stays.
             Err(_) => result,
             Ok(()) => result
@@ -183,7 +192,7 @@ struct ImportedShard<'a> {
 }
 
 impl ImportedShard<'_> {
-    /// Appends `fragments`, or else the stored ones. `Ok(None)` stands for a stripe with a decoding spare.
+    /// Appends `fragments`, or else the stored ones. `Ok(None)` stands for a stripe that a spare replaces.
     fn append_stripe(
         &mut self,
         row_index: usize,
@@ -193,7 +202,10 @@ impl ImportedShard<'_> {
         if let Ok(Some(fragments)) = fragments {
             return writer.append_stripe(&fragments);
         }
-        let own = read_fragments(self.shards, (self.stored, row_index), writer.get_indexes())?;
+        let own = select_all_fragments(
+            self.shards.read_sealed_stripe(self.stored, row_index)?,
+            writer.get_indexes(),
+        );
         match (own, fragments) {
             (Some(own), _) => writer.append_stripe(&own),
             (None, Ok(_)) => writer.append_spared_stripe(table, row_index),
@@ -205,15 +217,57 @@ impl ImportedShard<'_> {
     }
 }
 
-/// Returns the stored fragments `indexes` of a stripe, if `store` has all of them.
-fn read_fragments(
-    store: &ShardStore,
-    (stored, row_index): (&StoredTable, usize),
+/// Returns the fragments `indexes`, if `fragments` has all of them.
+fn select_all_fragments(
+    fragments: Option<VerifiedFragments>,
     indexes: &[u16],
-) -> io::Result<Option<FragmentSet>> {
-    let fragments = store.read_sealed_stripe(stored, row_index)?;
+) -> Option<FragmentSet> {
     let set = fragments.map(|it| it.select_fragments(|index| indexes.contains(&index)));
-    Ok(set.filter(|it| it.get_indexes() == indexes))
+    set.filter(|it| it.get_indexes() == indexes)
+}
+
+/// Returns the argument of [`ImportedShard::append_stripe`] for a stripe of `source`.
+///
+/// If an order has changed the stripe on one side only, the source's fragments become a spare in `target`.
+/// One shard decodes nothing, so only the members' repairs can verify them, and drop an erased body.
+fn copy_stripe(
+    (source, target): (&ShardStore, &ShardStore),
+    (stored, row_index): (&StoredTable, usize),
+    policy: &BodyPolicy,
+    indexes: &[u16],
+) -> io::Result<Result<Option<FragmentSet>>> {
+    let positions = stored.get_stripe_positions(row_index);
+    let (first, generation) = (*positions.start(), policy.find_generation(positions.clone()));
+    let orders = policy.enacted.iter_targets(positions).map(|it| it.1);
+    let sealed_order = orders.filter(|it| *it <= stored.seal.generation).max();
+    let fragments = source.read_stripe_after_order(stored, row_index, sealed_order)?;
+    if let Some(fragments) = select_all_fragments(fragments, indexes) {
+        return Ok(Ok(Some(fragments)));
+    }
+    let error = anyhow!("the source lacks this member's fragments of a stripe");
+    if target.read_sealed_stripe(stored, row_index)?.is_some() {
+        return Ok(Err(error));
+    }
+    let has_indexes =
+        |spare: &FragmentSet| indexes.iter().all(|it| spare.get_indexes().contains(it));
+    if target.read_spare(first, generation)?.as_ref().is_some_and(has_indexes) {
+        return Ok(Ok(None));
+    }
+    let fragments = source.read_other_generation(stored, row_index, |_, _| true)?;
+    let spare = match select_all_fragments(fragments, indexes) {
+        Some(spare) => Some(spare),
+        // The source's own repair may have stored another form.
+        None => source.read_spare(first, generation)?.filter(has_indexes),
+    };
+    let Some(spare) = spare else { return Ok(Err(error)) };
+    target.set_initial_spare(first, Some(&spare))?;
+    Ok(match generation {
+        Position(0) => Ok(None),
+        _ => Err(anyhow!(
+            "the source's stripe at position {first} may have an erased body, so the running members \
+             must encode it again; repeat this command a minute after the other members have run it"
+        )),
+    })
 }
 
 struct StripeEncoder<'a> {

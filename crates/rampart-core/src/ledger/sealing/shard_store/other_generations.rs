@@ -123,30 +123,50 @@ impl ShardStore {
         sealed: &StoredTable,
         row_index: usize,
     ) -> io::Result<Option<VerifiedFragments>> {
+        self.read_stripe_after_order(sealed, row_index, None)
+    }
+
+    /// Like [`Self::read_sealed_stripe`], from the generations that derive from the order at `order_position`.
+    /// If that order was sealed while the stripe was lost, the earlier ones have the same row, and the body.
+    pub fn read_stripe_after_order(
+        &self,
+        sealed: &StoredTable,
+        row_index: usize,
+        order_position: Option<Position>,
+    ) -> io::Result<Option<VerifiedFragments>> {
         if let Some(shard) = self.open_shard(sealed)?
             && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
         {
             return Ok(Some(fragments));
         }
-        self.read_other_generation(sealed, row_index, |it| *it == sealed.table.rows[row_index])
+        self.read_other_generation(sealed, row_index, |row, order_positions| {
+            *row == sealed.table.rows[row_index]
+                && order_position.is_none_or(|it| order_positions.contains(&it))
+        })
     }
 
     /// Returns the fragments of the stripe `row_index` of `sealed` from the first shard of another
-    /// generation that has them, and whose row satisfies `is_selected`.
+    /// generation that has them, and whose row and order positions satisfy `is_selected`.
     pub fn read_other_generation(
         &self,
         sealed: &StoredTable,
         row_index: usize,
-        is_selected: impl Fn(&StripeRow) -> bool,
+        is_selected: impl Fn(&StripeRow, &BTreeSet<Position>) -> bool,
     ) -> io::Result<Option<VerifiedFragments>> {
         let segment_index = sealed.seal.segment_index;
         let records = self.read_generation_list(segment_index)?.records.into_iter();
         let first_table = self.read_table(segment_index, Position(0))?;
         let subtree_root = sealed.table.rows[row_index].subtree_root;
-        for other in first_table.into_iter().chain(records.map(|it| it.stored)) {
+        let first_record =
+            first_table.map(|stored| GenerationRecord { stored, order_positions: BTreeSet::new() });
+        for GenerationRecord { stored: other, order_positions } in
+            first_record.into_iter().chain(records)
+        {
             let row = other.table.rows.get(row_index);
             if other.seal.generation != sealed.seal.generation
-                && row.is_some_and(|it| it.subtree_root == subtree_root && is_selected(it))
+                && row.is_some_and(|it| {
+                    it.subtree_root == subtree_root && is_selected(it, &order_positions)
+                })
                 && let Some(shard) = self.open_shard(&other)?
                 && let Some(fragments) = shard.read_stripes(row_index..row_index + 1)?.remove(0)
             {

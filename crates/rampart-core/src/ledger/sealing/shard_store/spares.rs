@@ -1,7 +1,8 @@
 //! Stores further fragments of single stripes that orders name, as `shard-spare-POSITION-GENERATION`.
 //!
 //! A shard has the same indexes for all its stripes, and only their sealed form. A spare has any
-//! indexes, and the form without the bodies of the orders up to its generation.
+//! indexes, and the form without the bodies of the orders up to its generation. A spare of generation 0
+//! can have any other form, as that of a void order (N5).
 
 use super::{ShardStore, format_name, list_generations};
 use crate::ledger::control::ControlState;
@@ -9,9 +10,12 @@ use rampart_types::fragments::{FragmentSet, encode_stripe};
 use rampart_types::{
     BodyPolicy, Committee, Configuration, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Position,
 };
-use std::{collections::BTreeSet, io, ops::RangeInclusive};
+use std::{collections::BTreeSet, io, ops::Range, ops::RangeInclusive};
 
 const SPARE_KIND: &str = "shard-spare";
+/// They decode a stripe. No assignment has the last one, so a server keeps a shard with all of them.
+pub const DECODING_INDEXES: Range<u16> =
+    (FRAGMENT_COUNT - DECODING_FRAGMENT_COUNT) as u16..FRAGMENT_COUNT as u16;
 
 /// Returns the number of further fragments with which a quorum decodes a stripe after `f + 1` lost
 /// disks. The shards of members that have missed a new generation cannot help with its changed stripes.
@@ -31,8 +35,7 @@ pub(in crate::ledger::sealing) fn select_spare_indexes(configuration: &Configura
 }
 
 impl ShardStore {
-    /// Durably adds the fragments `indexes` to the spare of the verified stripe `entries`, unless no
-    /// order of `policy` names it.
+    /// Durably adds the fragments `indexes` to the spare of the verified stripe `entries`.
     pub fn extend_spare(
         &self,
         entries: &[Entry],
@@ -41,24 +44,48 @@ impl ShardStore {
     ) -> io::Result<()> {
         let (first, last) = (entries[0].position, entries[entries.len() - 1].position);
         let generation = policy.find_generation(first..=last);
-        if generation == Position(0) || indexes.is_empty() {
+        if indexes.is_empty() {
             return Ok(());
         }
         let name = format_name(SPARE_KIND, first.0, generation);
         // An outage of the store must not delay a new generation.
         let stored =
             self.shards.read_value::<FragmentSet>(&name).ok().flatten().unwrap_or_default();
-        if indexes.iter().all(|it| stored.get_indexes().contains(it)) {
+        // No order fixes the form of generation 0, and an import cannot verify it.
+        if generation > Position(0) && indexes.iter().all(|it| stored.get_indexes().contains(it)) {
             return Ok(());
         }
         let (mut entries, mut bytes) = (entries.to_vec(), Vec::new());
         policy.drop_bodies(&mut entries);
         entries.iter().for_each(|entry| entry.encode_into(&mut bytes));
         let indexes = BTreeSet::from_iter(stored.get_indexes().iter().chain(indexes).copied());
-        self.shards.write_value(&name, &encode_stripe(&bytes, &Vec::from_iter(indexes)).1)
+        let spare = encode_stripe(&bytes, &Vec::from_iter(indexes)).1;
+        if spare == stored { Ok(()) } else { self.shards.write_value(&name, &spare) }
     }
 
-    /// Returns the unverified spares of the stripe with `positions`, the newest first.
+    /// Returns the unverified spare of `generation` of the stripe that starts at `first`.
+    pub fn read_spare(
+        &self,
+        first: Position,
+        generation: Position,
+    ) -> io::Result<Option<FragmentSet>> {
+        self.shards.read_value(&format_name(SPARE_KIND, first.0, generation))
+    }
+
+    /// Durably replaces the spare of generation 0 of the stripe that starts at `first`, or removes it.
+    pub fn set_initial_spare(
+        &self,
+        first: Position,
+        spare: Option<&FragmentSet>,
+    ) -> io::Result<()> {
+        let name = format_name(SPARE_KIND, first.0, Position(0));
+        match spare {
+            Some(spare) => self.shards.write_value(&name, spare),
+            None => self.shards.remove_object(&name),
+        }
+    }
+
+    /// Returns the unverified spares of the enacted orders for the stripe with `positions`, the newest first.
     pub fn read_spares(
         &self,
         positions: RangeInclusive<Position>,
@@ -67,8 +94,11 @@ impl ShardStore {
         let first = *positions.start();
         let generations =
             BTreeSet::from_iter(policy.enacted.iter_targets(positions).map(|it| it.1));
-        let names = generations.into_iter().rev().map(|it| format_name(SPARE_KIND, first.0, it));
-        names.filter_map(|name| self.shards.read_value(&name).transpose()).collect()
+        generations
+            .into_iter()
+            .rev()
+            .filter_map(|it| self.read_spare(first, it).transpose())
+            .collect()
     }
 
     /// Removes the spares that could reproduce a body of another order, once that order is sealed.
