@@ -133,9 +133,10 @@ test("a claim needs a new proof after each change of the known signers", TEST_OP
     return request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(members)(request, response);
   };
   const client = await connectClient(context, [serveRetired, serveMembers]);
-  await client.fetchEvent(retired.entries.at(-1)!.id).catch(() => undefined);
-  await assert.rejects(client.fetchEvent(retired.entries.at(-1)!.id));
-  assert.equal(client.federation.configurationNumber, 1);
+  const checkRefusal = () => assert.rejects(client.fetchEvent(retired.entries.at(-1)!.id));
+  // A refused lookup does not wait for its poll, which downloads the first transition.
+  while (client.federation.configurationNumber === 0) await sleep(100, await checkRefusal(), { signal: context.signal });
+  await checkRefusal();
 });
 
 test("one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {
