@@ -11,6 +11,9 @@ export type Database = ReturnType<typeof openDatabase>;
 const REQUEST_TIMEOUT_MS = 5000;
 const CLEAR_EVENTS = "DELETE FROM events; UPDATE feed SET position = 0, cursor = NULL";
 
+/** Ends the open pass of `refreshBodies`, which would wait for void positions after a rollback. */
+let passController = new AbortController();
+
 export function openDatabase(path: string) {
   const database = enhance(new DatabaseSync(path));
   const hasTable = (name: string) => database.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?").get(name) !== undefined;
@@ -52,6 +55,7 @@ export async function followLog(client: Client, database: Database): Promise<nev
       if (!(error instanceof RollbackError)) throw error;
       console.warn(`Rebuilding the database: ${error.message}`);
       clearLog();
+      passController.abort();
     }
   }
 }
@@ -76,9 +80,10 @@ export async function refreshBodies(client: Client, serverUrls: string[], databa
   for (;;) {
     await sleep(intervalMs);
     const lastPosition = getFeedState(database).position;
+    passController = new AbortController();
     const cancellationPosition = await fetchCancellationPosition(client, serverUrls, lastPosition);
     try {
-      for await (const { entries } of client.followPages(1, { lastPosition })) {
+      for await (const { entries } of client.followPages(1, { lastPosition, signal: passController.signal })) {
         if (refreshPage(entries, cancellationPosition)) truncateWal(database);
       }
     } catch (error) {

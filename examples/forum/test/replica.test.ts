@@ -102,14 +102,16 @@ test("a body leaves after all servers have erased it, and returns after its orde
   await waitUntil(() => hasText("Ordered reply"));
 });
 
-test("a rollback rebuilds the database", TEST_OPTIONS, async (context) => {
+test("a rollback rebuilds the database, and bodies are refreshed after it", TEST_OPTIONS, async (context) => {
   const { cluster, client, moderator, community, target, threadPath } = await startCommunity(context);
-  const [forum, backup] = [await startForum(context, cluster), join(cluster.root, "backup")];
+  const [forum, backup] = [await startForum(context, cluster, "forum.sqlite", ["--refresh-seconds", "0.2"]), join(cluster.root, "backup")];
   const runOnCluster = (command: string) => runRampart(...command.split(" "), "--dir", cluster.directory);
   await runOnCluster("cluster down");
   await cp(cluster.directory, backup, { recursive: true });
   await runOnCluster("cluster up --detach");
-  await forum.waitForPosition((await saveAction(client, moderator, { type: "reply", community, target, text: "Void reply" })).position);
+  // The new log stays shorter than this one.
+  const voidEntries = await Promise.all(Array.from({ length: 50 }, () => saveAction(client, moderator, { type: "reply", community, target, text: "Void reply" })));
+  await forum.waitForPosition(Math.max(...voidEntries.map(({ position }) => position)));
   assert.match(await forum.fetchText(threadPath), /Void reply/);
 
   await runOnCluster("cluster down");
@@ -117,7 +119,13 @@ test("a rollback rebuilds the database", TEST_OPTIONS, async (context) => {
   await cp(backup, cluster.directory, { recursive: true });
   await runOnCluster("confirm-intact");
   await runOnCluster("cluster up --detach");
-  await saveAction(await cluster.createClient(), moderator, { type: "reply", community, target, text: "New reply" });
+  const { position } = await saveAction(await cluster.createClient(), moderator, { type: "reply", community, target, text: "New reply" });
   await waitUntil(async () => (await forum.fetchText(threadPath)).includes("New reply"));
   assert.deepEqual(forum.readRows(SELECT_EVENTS).map(({ title, text }) => title ?? text), ["Alice", "Gardening", "Shade", "New reply"]);
+
+  for (const [index, url] of cluster.urls.entries()) {
+    await waitUntil(async () => (await (await fetch(`${url}/v1/status`)).json()).committed_position >= position);
+    await runRampart("erase", "--home", join(cluster.directory, `server-${index}`), "--position", String(position));
+  }
+  await waitUntil(async () => !(await forum.fetchText(threadPath)).includes("New reply"));
 });
