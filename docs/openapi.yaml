@@ -608,6 +608,7 @@ components:
       required: [id]
       properties:
         id: { $ref: "#/components/schemas/Hex32" }
+        first_indexed_position: { $ref: "#/components/schemas/Count" }
     EntriesReply:
       type: object
       allOf: [{ $ref: "#/components/schemas/Label" }]

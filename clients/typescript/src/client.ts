@@ -180,11 +180,15 @@ export class Client {
     const requestReceipt = async (url: string, signal: AbortSignal) => {
       try {
         const reply = await this.servers.sendRequest(url, `/v1/events/${expectedId}`, { signal });
-        if (reply.status === 202) throw new ApiError(202, "not_found", "the event is pending", 0, reply.state);
-        return { state: reply.state, json: parseReply(reply.body).receipt };
+        const fields = parseReply(reply.body);
+        if (reply.status !== 202) return { state: reply.state, json: fields.receipt };
+        // A retry can be pending although the event is saved before that position, which release 0.4.0 has only in its status.
+        const history = "first_indexed_position" in fields ? fields : parseObject((await this.positionTracker.fetchStatus(url, signal)).history ?? {}, "history");
+        throw new ApiError(202, "not_found", "the event is pending", 0, reply.state, U64.parse(history.first_indexed_position ?? 1, "first_indexed_position"));
       } catch (error) {
         if (!(error instanceof ApiError && error.code === "not_found")) throw error;
         const { state, firstIndexedPosition: position = 1 } = error;
+        await this.positionTracker.identifyServer(url, signal);
         if (position > 1) throw (prunedError = new ApiError(503, "history_pruned", `${url} cannot search the entries before position ${position}; list archives`, 0, state, position));
         if (state === "current") absenceUrls.add(url);
         throw error;
@@ -236,7 +240,6 @@ export class Client {
   /** Returns the unverified status of the first server of this federation that answers. */
   async fetchStatus(): Promise<ServerStatus> {
     const status = await this.findValue((url, signal) => this.positionTracker.fetchStatus(url, signal));
-    if (!status) throw new ApiError(404, "not_found", "the servers have no /v1/status; check the paths of their URLs");
     return status as ServerStatus;
   }
 
@@ -279,7 +282,7 @@ export class Client {
       return result;
     };
     const provenResult = await this.findValue(requestReceipt).catch((error: unknown) => {
-      if (!unprovenResult || hasReason(error, "conflict")) throw error;
+      if (!(unprovenResult ?? withheldError) || hasReason(error, "conflict")) throw error;
     });
     // The server that has sent it may have pruned the order.
     const result = provenResult ?? unprovenResult;

@@ -45,6 +45,8 @@ export class PositionTracker {
   private readonly unresponsiveDeadlines = new Map<string, number>();
   /** The servers that have failed all retries, and every request since. They get no retry, so they add no delay. */
   private readonly failingUrls = new Set<string>();
+  /** The servers that have named this federation or one of its committees. */
+  private readonly identifiedUrls = new Set<string>();
 
   constructor(
     private readonly federation: Federation,
@@ -188,6 +190,7 @@ export class PositionTracker {
     const check = this.checkCommittee(url, reply.certificate, signal);
     if (isFirstDownload) this.chainDownload = check.catch(() => undefined).finally(() => (this.chainDownload = undefined));
     await check;
+    this.identifiedUrls.add(url);
     await this.signerClaims.downloadOverdueTransition(url, reply.certificate.checkpoint, signal);
     this.pendingCertificates.delete(url);
     return reply;
@@ -202,6 +205,14 @@ export class PositionTracker {
       await timeSlicer.runSteps(this.recordCertificate(certificate), undefined, { isUrgent: true }).catch(() => undefined);
       if (this.pendingCertificates.get(url) === certificate) this.pendingCertificates.delete(url);
     }
+  }
+
+  /** Throws unless `url` serves this federation's API. Any other path also gets `not_found`. */
+  async identifyServer(url: string, signal: AbortSignal): Promise<void> {
+    if (this.identifiedUrls.has(url)) return;
+    const reply = await fetchCheckpoint(this.servers, url, signal).catch(() => undefined);
+    if (!reply || !this.federation.hasCommittee(reply.certificate.checkpoint.committee_digest)) await this.fetchStatus(url, signal);
+    this.identifiedUrls.add(url);
   }
 
   /** Returns the servers of `urls` whose word counts for an absence: none while `f` is unknown, and none that has last shown retired signers or an earlier epoch. */
@@ -469,7 +480,11 @@ export class PositionTracker {
 
   /** Returns a server's unverified status. Throws if it names another federation. */
   async fetchStatus(url: string, signal: AbortSignal) {
-    const status = parseReply((await this.servers.sendRequest(url, "/v1/status", { signal })).body);
+    const { body } = await this.servers.sendRequest(url, "/v1/status", { signal }).catch((error: unknown) => {
+      // Without a state, the error counts for no absence.
+      throw error instanceof ApiError && error.code === "not_found" ? new ApiError(404, "not_found", `${url} has no /v1/status; check the path of that URL`) : error;
+    });
+    const status = parseReply(body);
     if (status.federation_id !== this.federation.id) throw new Error(`${url} belongs to another federation`);
     return status;
   }

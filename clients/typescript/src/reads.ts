@@ -43,6 +43,12 @@ export function findValue<T>(federation: Federation, servers: ServerList, positi
   const controller = createSharedController();
   const [{ signal }, unusedUrls, requestTime, absenceTimes] = [controller, [...servers.urls], performance.now(), new Map<string, number>()];
   let openCount = 0;
+  const isAbsence = (error: unknown) => error instanceof ApiError && error.code === "not_found" && error.state === "current";
+  const askServer = (url: string) =>
+    request(url, signal).catch(async (error: unknown) => {
+      if (isAbsence(error)) await positionTracker.identifyServer(url, signal);
+      throw error;
+    });
   return new Promise<T | undefined>((resolve, reject: (error: Error) => void) => {
     const listWitnesses = () => positionTracker.listWitnesses(absenceTimes.keys());
     const hasWeakQuorum = () => listWitnesses().length > federation.maxFaultyCount;
@@ -58,16 +64,16 @@ export function findValue<T>(federation: Federation, servers: ServerList, positi
       if (url === undefined || signal.aborted) return;
       openCount++;
       try {
-        const value = await request(url, signal).catch(async (error: unknown) => {
+        const value = await askServer(url).catch(async (error: unknown) => {
           if (!(error instanceof ApiError && error.code === "overloaded")) throw error;
           await sleepFor(computeRetryDelay(error), signal);
-          return request(url, signal);
+          return askServer(url);
         });
         servers.promoteServer(url);
         resolve(value);
       } catch (error) {
         if (hasReason(error, "conflict")) return reject(error as Error);
-        const isAbsent = error instanceof ApiError && error.code === "not_found" && error.state === "current";
+        const isAbsent = isAbsence(error);
         if (isAbsent) absenceTimes.set(url, performance.now());
         if (isAbsent && positionTracker.isConfirmed(requestTime) && hasWeakQuorum()) return resolve(undefined);
         if (isAbsent) checkAbsence(url).catch(reject);

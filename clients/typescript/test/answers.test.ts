@@ -76,11 +76,40 @@ test("an event is absent only on the word of enough servers with the whole log",
   const [{ id }, pruning, archive] = [founders.entries[2]!, servePruned(founders), serveBranch(founders)];
   const client = await connectClient(context, [pruning, pruning, archive, archive]);
   assert.deepEqual([await client.fetchEvent(id), await client.fetchEvent("01".repeat(32))], [founders.buildReceipt(3), undefined]);
-  const liar: RequestListener = (_, response) => sendJson(response, 404, { code: "not_found", first_indexed_position: 1 });
+  const liar: RequestListener = (request, response) =>
+    request.url === "/v1/checkpoint" ? archive(request, response) : sendJson(response, 404, { code: "not_found", first_indexed_position: 1 });
   const failing: RequestListener = (_, response) => sendJson(response, 500, { code: "storage_error" });
   for (const [listeners, code] of [[[pruning, pruning], "history_pruned"], [[liar, pruning], "history_pruned"], [[liar, failing], "unavailable"]] as const) {
     await assert.rejects((await connectClient(context, [...listeners])).fetchEvent(id), { code });
   }
+});
+
+test("a pending event is absent only on a server that has searched the whole log", TEST_OPTIONS, async (context) => {
+  const { id } = founders.entries[0]!;
+  const servePending = (position: number, hasField: boolean): RequestListener => (request, response) => {
+    const history = { first_indexed_position: position };
+    if (request.url === "/v1/status") sendJson(response, 200, { federation_id: createFederation().id, history });
+    else if (request.url!.startsWith("/v1/events/")) sendJson(response, 202, hasField ? { id, ...history } : { id });
+    else serveBranch(founders)(request, response);
+  };
+  for (const hasField of [true, false]) {
+    const listener = servePending(3, hasField);
+    await assert.rejects((await connectClient(context, [listener])).fetchEvent(id), { code: "history_pruned" });
+    assert.ok(await (await connectClient(context, [listener, listener, serveBranch(founders)])).fetchEvent(id));
+    assert.equal(await (await connectClient(context, [servePending(1, hasField)])).fetchEvent(id), undefined);
+  }
+});
+
+test("a URL with a wrong path or of another federation reports no absence", TEST_OPTIONS, async (context) => {
+  const serveWrongPath: RequestListener = (_, response) => sendJson(response, 404, { code: "not_found" });
+  const serveOtherFederation: RequestListener = (request, response) =>
+    request.url === "/v1/status" ? sendJson(response, 200, { federation_id: "00".repeat(32) }) : serveWrongPath(request, response);
+  const { id, event } = founders.entries[0]!;
+  for (const [listeners, message] of [[[serveWrongPath], /check the path/], [[serveWrongPath, serveWrongPath], /check the path/], [[serveOtherFederation], /another federation/]] as const) {
+    const client = await connectClient(context, [...listeners]);
+    await Promise.all([client.fetchEvent(id), client.fetchAccount(event.account), client.fetchDay(0), client.fetchStatus()].map((call) => assert.rejects(call, message)));
+  }
+  await assert.rejects((await connectClient(context, [serveBranch(founders), serveWrongPath])).fetchEvent("00".repeat(32)), /only 1 of 2/);
 });
 
 test("the retry of a pruned event finds its outcome in the log", TEST_OPTIONS, async (context) => {

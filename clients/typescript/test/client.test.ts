@@ -6,6 +6,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Account, type Certificate, Client, type Entry, type EventContent, Federation, verifyReceipt } from "../src/index.js";
+import { sendJson } from "./mock-servers.js";
 import { openPage, PACKAGE_DIRECTORY, runRampart, startCluster, startHttpServer, TEST_OPTIONS } from "./support.js";
 
 const SUBMIT_OPTIONS = { timeoutMs: TEST_OPTIONS.timeout / 2 };
@@ -123,7 +124,8 @@ test("lookups pass a false absence and a frozen server, and pages have bounds an
     if (isCaughtUp) break;
   }
 
-  const liarUrl = await startHttpServer(context, (_, response) => response.writeHead(404, { "Rampart-State": "current" }).end('{"code":"not_found"}'));
+  const liarUrl = await startHttpServer(context, ({ url }, response) =>
+    url === "/v1/checkpoint" ? sendJson(response, 200, { certificate }) : sendJson(response, 404, { code: "not_found" }));
   const urls = [liarUrl, await startHttpServer(context, () => undefined), cluster.urls[0]];
   const createClient = () => new Client(federation, urls);
   const [receipt, day, accountStatus, status, ...absences] = await Promise.all([

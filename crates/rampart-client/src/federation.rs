@@ -61,6 +61,8 @@ pub struct FederationClient {
     /// The servers that were late or failed in the first poll, or whose last page of matches was
     /// late, short or the last of their turn.
     pub(crate) late_indexes: Arc<Mutex<BTreeSet<usize>>>,
+    /// The servers that have named this federation or one of its committees.
+    pub(crate) identified_indexes: Arc<Mutex<BTreeSet<usize>>>,
     /// The newest checkpoint that this client has verified.
     pub(crate) known_checkpoint: Arc<Mutex<Option<Checkpoint>>>,
     /// Whether a poll of all servers has had the reply of a `current` one.
@@ -99,6 +101,7 @@ impl FederationClient {
         let client = Self {
             silent_indexes: Arc::default(),
             late_indexes: Arc::default(),
+            identified_indexes: Arc::default(),
             known_checkpoint: Arc::default(),
             has_polled: Arc::default(),
             poll_time: Arc::default(),

@@ -11,9 +11,9 @@ use rampart_types::api::{
 use rampart_types::{
     AccountKey, BodyStatus, CommitCertificate, Day, Entry, EntryContent, EventId, Position, Verdict,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use tokio::time::{Instant, sleep, timeout_at};
 
 impl FederationClient {
@@ -37,6 +37,13 @@ impl FederationClient {
             let server = &self.servers[index];
             let (Labelled { label, body }, first_position) = server.search_event(id).await?;
             let Some(EventStatus::Saved(receipt)) = body else {
+                let first_position = match first_position {
+                    Some(position) => position,
+                    None => {
+                        self.fetch_server_status(index).await?.body.history.first_indexed_position
+                    }
+                };
+                self.identify_server(index).await?;
                 if first_position > Position(1) {
                     pruned_reply.get_or_init(|| (index, label, first_position));
                     return Err(build_pruned_error((index, label, first_position)));
@@ -193,6 +200,31 @@ impl FederationClient {
         self.check_chain().and(result)
     }
 
+    /// Fails unless the URL at `index` serves this federation's API. Any other path also gets `not_found`.
+    async fn identify_server(&self, index: usize) -> Result<(), ClientError> {
+        if self.lock_identified_indexes().contains(&index) {
+            return Ok(());
+        }
+        let server = &self.servers[index];
+        let digest = server.get_checkpoint().await.map(|it| it.body.checkpoint.committee_digest);
+        if !digest.is_ok_and(|it| self.get_verifier().get_chain().has_committee(&it)) {
+            self.fetch_server_status(index).await.or_else(|error| match error.get_code() {
+                Some(ErrorCode::NotFound) => {
+                    server.attribute_error(Err(ErrorCause::from_invalid_reply(
+                        "the server has no /v1/status; check the path of its URL",
+                    )))
+                }
+                _ => Err(error),
+            })?;
+        }
+        self.lock_identified_indexes().insert(index);
+        Ok(())
+    }
+
+    pub(crate) fn lock_identified_indexes(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.identified_indexes.lock().expect("no holder of the lock panics")
+    }
+
     /// Races `request`, which returns a value or the label of a server that has none. The result is
     /// `None` on the word of `f + 1` `current` servers, or of fewer after the poll timeout. A poll
     /// precedes that, because it can raise `f`, or show that those servers are outdated.
@@ -203,7 +235,11 @@ impl FederationClient {
         let ((sender, mut receiver), request_time) = (mpsc::unbounded(), Instant::now());
         let (request, sender) = (&request, &sender);
         let race = self.race_servers(|index| async move {
-            let result = request(index).await?.map_err(|label| {
+            let result = request(index).await?;
+            if result.as_ref().is_err_and(|label| label.state == ServerState::Current) {
+                self.identify_server(index).await?;
+            }
+            let result = result.map_err(|label| {
                 if label.state != ServerState::Current {
                     return ErrorCause::from_outdated_label(label);
                 }

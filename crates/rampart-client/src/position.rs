@@ -427,6 +427,7 @@ impl FederationClient {
             self.fetch_server_status(index).await?;
             return Err(error);
         }
+        self.lock_identified_indexes().insert(index);
         self.download_overdue_transition(index, &checkpoint).await;
         server.attribute_error(self.record_checkpoint(&checkpoint))?;
         Ok(CheckpointReply {

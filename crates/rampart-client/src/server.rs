@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rampart_types::api::{
     Account, AccountReply, BINARY_ENTRIES_MEDIA_TYPE, BULK_EVENTS_MEDIA_TYPE, CheckpointReply,
     ConsistencyReply, DayReply, Diagnostics, EntriesReply, EntryPage, ErrorCode, InclusionReply,
-    JsonEntry, JsonEvent, Label, Labelled, Receipt, ReceiptReply, Status,
+    JsonEntry, JsonEvent, Label, Labelled, PendingReply, Receipt, ReceiptReply, Status,
 };
 use rampart_types::crypto::AbsenceStatement;
 use rampart_types::{AccountKey, CommitCertificate, Day, Event, EventId, Position};
@@ -157,16 +157,20 @@ impl ServerClient {
         Ok(self.search_event(id).await?.0)
     }
 
-    /// Like [`Self::get_event`]. Also returns the first position that a `None` covers.
+    /// Like [`Self::get_event`]. Also returns the first position that the server has searched, which
+    /// release 0.4.0 omits for a pending event.
     pub(crate) async fn search_event(
         &self,
         id: &EventId,
-    ) -> Result<(Labelled<Option<EventStatus>>, Position), ClientError> {
+    ) -> Result<(Labelled<Option<EventStatus>>, Option<Position>), ClientError> {
         let request = self.build_get(&format!("/v1/events/{id}"));
         let reply = self.fetch_event_status(request, Duration::ZERO).await;
         let refusal = reply.as_ref().err().and_then(ClientError::get_refused_reply);
-        let first_position = refusal.and_then(|it| it.error.first_indexed_position);
-        Ok((convert_not_found(reply)?, first_position.unwrap_or(Position(1))))
+        let first_position = match refusal {
+            Some(refusal) => refusal.error.first_indexed_position.or(Some(Position(1))),
+            None => reply.as_ref().ok().and_then(|it| it.1),
+        };
+        Ok((convert_not_found(reply.map(|it| it.0))?, first_position))
     }
 
     /// Returns at most `limit` entries from position `from`, in JSON.
@@ -228,7 +232,7 @@ impl ServerClient {
     pub async fn submit(&self, event: &Event, wait: Duration) -> Reply<EventStatus> {
         let body = serde_json::to_vec(&JsonEvent::from(event)).expect("an event has a JSON form");
         let request = self.build_submission("application/json", body, wait);
-        self.fetch_event_status(request, wait).await
+        Ok(self.fetch_event_status(request, wait).await?.0)
     }
 
     /// Submits events in binary. The reply gives their outcomes as they become known, within `wait`.
@@ -299,19 +303,22 @@ impl ServerClient {
         self.attribute_error(read_body(response, max_bytes, self.reply_timeout, |_, _| ()).await)
     }
 
+    /// Also returns the `first_indexed_position` of a pending event's reply.
     async fn fetch_event_status(
         &self,
         request: RequestBuilder,
         wait: Duration,
-    ) -> Reply<EventStatus> {
+    ) -> Result<(Labelled<EventStatus>, Option<Position>), ClientError> {
         let (label, response) = self.send_request(request, wait).await?;
         let is_pending = response.status() == StatusCode::ACCEPTED;
         let bytes = self.read_body(response, MAX_SMALL_REPLY_BYTES).await?;
         if is_pending {
-            return Ok(Labelled { label, body: EventStatus::Pending });
+            let first_position =
+                parse_json::<PendingReply>(&bytes).ok().and_then(|it| it.first_indexed_position);
+            return Ok((Labelled { label, body: EventStatus::Pending }, first_position));
         }
         let reply: ReceiptReply = self.attribute_error(parse_json(&bytes))?;
-        Ok(Labelled { label, body: EventStatus::Saved(Box::new(reply.receipt)) })
+        Ok((Labelled { label, body: EventStatus::Saved(Box::new(reply.receipt)) }, None))
     }
 
     async fn open_stream<T>(&self, path: &str) -> Result<MessageStream<T>, ClientError> {

@@ -202,7 +202,7 @@ async fn reply_in_json(
             match retry_storage_errors(outcomes.deadline, prove).await {
                 Ok((proof, snapshot)) => build_receipt_reply(&snapshot, entry, proof),
                 // An error status would claim a refusal of an event that is saved.
-                Err(_) => build_pending_reply(&Snapshot::capture(&api.handle), id),
+                Err(_) => build_pending_reply(&Snapshot::capture(&api.handle), id, None),
             }
         }
         Some((_, Outcome::Refused(code))) => {
@@ -212,7 +212,7 @@ async fn reply_in_json(
         Some((_, Outcome::BeyondQuota(error))) => {
             build_refusal(ErrorCode::Overloaded, error.to_string())
         }
-        None => build_pending_reply(&snapshot, id),
+        None => build_pending_reply(&snapshot, id, None),
     }
 }
 
@@ -255,8 +255,16 @@ fn describe_refusal(api: &Api, label: Label, event: &Event, code: ErrorCode) -> 
     }
 }
 
-fn build_pending_reply(snapshot: &Snapshot, id: EventId) -> Reply {
-    reply::build_json(snapshot.get_label(), StatusCode::ACCEPTED, PendingReply { id })
+fn build_pending_reply(
+    snapshot: &Snapshot,
+    id: EventId,
+    first_indexed_position: Option<Position>,
+) -> Reply {
+    reply::build_json(
+        snapshot.get_label(),
+        StatusCode::ACCEPTED,
+        PendingReply { id, first_indexed_position },
+    )
 }
 
 /// Returns the certificate of a snapshot that holds at least one entry.
@@ -499,9 +507,11 @@ pub(super) async fn get_event(api: &Arc<Api>, request: &Request) -> ApiResult {
                     false => snapshot.build_json(ReceiptReply { receipt }),
                 }
             }
-            None if is_pending => build_pending_reply(&snapshot, id),
             None => {
                 let first_position = first_position.max(log.get_first_position());
+                if is_pending {
+                    return Ok(build_pending_reply(&snapshot, id, Some(first_position)));
+                }
                 let message = format!(
                     "event {id} is neither pending here nor saved from position {first_position} on"
                 );

@@ -15,6 +15,9 @@ pub struct ReceiptReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingReply {
     pub id: EventId,
+    /// In a lookup since 0.5.0, the first position that the server has searched. The event may be saved before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_indexed_position: Option<Position>,
 }
 
 /// A page of `GET /v1/entries`.

@@ -162,16 +162,24 @@ async fn the_error_page_of_a_proxy_is_a_transport_failure_with_an_unknown_outcom
     }
 }
 
+impl TestCluster {
+    /// Starts a server that shows the present checkpoint of server 0, and reports all else as absent.
+    pub fn start_absence_server(&self) -> String {
+        let checkpoint = self.get_json(0, "/v1/checkpoint").body.to_string();
+        start_mock_server(move |request| match request.contains("checkpoint") {
+            true => Some(build_reply(200, "current", checkpoint.as_bytes())),
+            false => Some(build_reply(404, "current", br#"{"code":"not_found","message":""}"#)),
+        })
+    }
+}
+
 #[tokio::test]
 async fn lookups_pass_a_frozen_server_and_a_false_absence() {
     let cluster = TestCluster::start(4, 1);
     let events = cluster.sign_votes(0..2);
     cluster.save_events(&events[..1]).await;
     cluster.wait_for_position(0, Position(1)).await;
-    let liar = start_mock_server(|_| {
-        Some(build_reply(404, "current", br#"{"code":"not_found","message":""}"#))
-    });
-    let urls = [liar, start_mock_server(|_| None), cluster.get_url(0)];
+    let urls = [cluster.start_absence_server(), start_mock_server(|_| None), cluster.get_url(0)];
     let client = cluster.connect_federation(&urls);
     let receipt = client.fetch_event(&events[0].get_id()).await.unwrap().unwrap();
     assert_eq!(receipt.entry.position, Position(1));

@@ -16,7 +16,8 @@ async fn timed_out_submission_is_unknown_and_takes_one_position_after_a_restart_
     let (id, event_path) = (json!(event.get_id()), format!("/v1/events/{}", event.get_id()));
     let reply = cluster.post_event(0, &event, 200);
     assert_eq!((reply.status, &reply.body["id"]), (202, &id));
-    assert_eq!(cluster.get_json(0, &event_path).status, 202);
+    let reply = cluster.get_json(0, &event_path);
+    assert_eq!((reply.status, &reply.body["first_indexed_position"]), (202, &json!(1)));
 
     [0, 2, 3].into_iter().for_each(|index| cluster.restart(index));
     cluster.wait_until_current(&[0, 1, 2, 3]);

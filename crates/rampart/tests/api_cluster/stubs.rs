@@ -215,9 +215,7 @@ async fn a_liar_cannot_pass_off_a_withheld_body_as_a_final_stub() {
         let receipt = cluster.connect_federation(&urls).fetch_event(&id).await.unwrap().unwrap();
         assert_eq!(receipt.entry, JsonEntry::from(&entries[1]));
 
-        let absent = start_mock_server(|_| {
-            Some(build_reply(404, "current", br#"{"code":"not_found","message":""}"#))
-        });
+        let absent = cluster.start_absence_server();
         let client = cluster.connect_federation(&[liar, absent]);
         let mut feed = client.follow_feed(Position(2));
         assert!(timeout(TIMEOUT, feed.read_entries()).await.unwrap().is_err());

@@ -266,7 +266,11 @@ async fn an_event_is_absent_only_on_the_word_of_enough_servers_with_the_whole_lo
     assert_eq!(client.fetch_event(&id).await.unwrap(), Some(branch.log.build_receipt(3)));
     assert_eq!(client.fetch_event(&unknown_id).await.unwrap(), None);
 
-    let liar = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::NotFound, 1));
+    let liar =
+        LogServer::start_with(&branch, |branch, request| match request.contains("checkpoint") {
+            true => branch.build_reply(request, None),
+            false => build_error(ErrorCode::NotFound, 1),
+        });
     let failing = LogServer::start_with(&branch, |_, _| build_error(ErrorCode::StorageError, 1));
     for (servers, expected_code) in [
         (pruning.each_ref(), ErrorCode::HistoryPruned),
@@ -276,6 +280,48 @@ async fn an_event_is_absent_only_on_the_word_of_enough_servers_with_the_whole_lo
         let error = branch.connect(&servers).fetch_event(&id).await.unwrap_err();
         assert_eq!(error.get_code(), Some(expected_code), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_pending_event_is_absent_only_on_a_server_that_has_searched_the_whole_log() {
+    let branch = Branch::new(Parameters::default());
+    let id = branch.get_last_event().get_id();
+    let start_server = |position: Option<u64>| {
+        let reply = json!({ "id": id, "first_indexed_position": position }).to_string();
+        LogServer::start_with(&branch, move |branch, request| {
+            match request.contains("/v1/events/") {
+                true => build_reply(202, "current", reply.as_bytes()),
+                false => branch.build_reply(request, None),
+            }
+        })
+    };
+    let [first, second, complete, released] = [Some(4), Some(4), Some(1), None].map(start_server);
+    let error = branch.connect(&[&first]).fetch_event(&id).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryPruned));
+    let archive = LogServer::start(&branch, 0, None);
+    assert!(branch.connect(&[&first, &second, &archive]).fetch_event(&id).await.unwrap().is_some());
+    assert!(branch.connect(&[&complete]).fetch_event(&id).await.unwrap().is_none());
+    // Without the field, the client needs the status, which this server lacks.
+    assert!(branch.connect(&[&released]).fetch_event(&id).await.is_err());
+}
+
+#[tokio::test]
+async fn a_url_with_a_wrong_path_reports_no_absence() {
+    let branch = Branch::new(Parameters::default());
+    let event = branch.get_last_event();
+    let [first, second] = [(); 2]
+        .map(|()| LogServer::start_with(&branch, |_, _| build_error(ErrorCode::NotFound, 1)));
+    for client in [branch.connect(&[&first]), branch.connect(&[&first, &second])] {
+        for error in [
+            client.fetch_event(&event.get_id()).await.unwrap_err(),
+            client.fetch_account(&event.get_header().account).await.unwrap_err(),
+            client.fetch_day(Day(0)).await.unwrap_err(),
+        ] {
+            assert!(error.to_string().contains("check the path"), "{error}");
+        }
+    }
+    let client = branch.connect(&[&LogServer::start(&branch, 0, None), &first]);
+    assert!(client.fetch_event(&EventId::default()).await.is_err());
 }
 
 #[tokio::test]
