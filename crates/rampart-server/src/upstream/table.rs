@@ -38,12 +38,14 @@ pub(crate) struct UpstreamState {
 pub(crate) struct UpstreamTable {
     states: Vec<UpstreamState>,
     freshness_bound: Duration,
+    /// The position that the mirror serves.
+    position: Position,
 }
 
 impl UpstreamTable {
     pub fn new(upstream_count: usize, freshness_bound: Duration) -> Self {
         let states = (0..upstream_count).map(|_| UpstreamState::default()).collect();
-        Self { states, freshness_bound }
+        Self { states, freshness_bound, position: Position(0) }
     }
 
     pub fn get_states(&self) -> &[UpstreamState] {
@@ -93,6 +95,7 @@ impl UpstreamTable {
 
     /// Confirms the claims up to `position`, which the mirror serves.
     pub(super) fn confirm_claims(&mut self, position: Position) {
+        self.position = position;
         for UpstreamState { claims, confirmed_at, reached_at, .. } in &mut self.states {
             for claim in claims.iter().filter(|claim| claim.position <= position) {
                 let time = Some(claim.complete_until);
@@ -113,10 +116,15 @@ impl UpstreamTable {
 
     /// Returns the latest time before which the mirror's log is complete, by the claims in any state of
     /// as many upstreams as half of the connected ones. Each claim has an age, so a cycle of mirrors ages.
+    /// An upstream that is neither `current` nor ahead has no order to supply, and counts as disconnected.
     pub fn find_time_confirmed_by_connected(&self) -> Option<Timestamp> {
         let mut times: Vec<_> = self.states.iter().map(|state| state.reached_at).collect();
         times.sort_unstable();
-        times.into_iter().nth_back(self.count_upstreams().connected_count.saturating_sub(1) / 2)?
+        let labels = self.states.iter().filter_map(|state| state.label);
+        let source_count = labels
+            .filter(|it| it.state == ServerState::Current || it.committed_position > self.position)
+            .count();
+        times.into_iter().nth_back(source_count.saturating_sub(1) / 2)?
     }
 
     pub(super) fn set_downloading(&mut self, index: usize, is_downloading: bool) {
@@ -213,6 +221,20 @@ mod tests {
             assert_eq!(confirm_claims(&mut table, 10), None);
             assert_eq!(table.find_time_confirmed_by_connected(), complete_until);
         }
+    }
+
+    #[test]
+    fn stale_upstreams_delay_no_read_once_the_mirror_has_their_logs() {
+        let (mut table, time) = (UpstreamTable::new(3, BOUND), Duration::from_secs(99));
+        record_claim(&mut table, 0, 5, 99);
+        let state = ServerState::CatchingUp;
+        let label = Label { committed_position: Position(10), day: Default::default(), state };
+        (1..3).for_each(|index| table.record_reply(index, label, Some(Duration::ZERO), time));
+        let times = [9, 10].map(|position| {
+            table.confirm_claims(Position(position));
+            table.find_time_confirmed_by_connected()
+        });
+        assert_eq!(times, [None, Some(time)]);
     }
 
     #[test]
