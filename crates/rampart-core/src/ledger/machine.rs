@@ -2,7 +2,7 @@
 
 mod members;
 
-use super::chain::ChainFetcher;
+use super::chain::{ChainFetcher, is_skipped_by};
 use super::control::read_control_state;
 use super::day::{CurrentDay, DayShares, MissingProofs, PastDays, ProgressRecorder, RecordWriter};
 use super::effects::Effects;
@@ -202,6 +202,10 @@ impl Ledger {
             LedgerInput::Request(LedgerRequest::StopDag) => self.membership.dag_number = None,
             LedgerInput::Request(LedgerRequest::Observe(peer, certificate)) => {
                 _ = self.observe_certificate(peer, &certificate)?
+            }
+            // The newest known members have certified it.
+            LedgerInput::Transition(transition) if is_skipped_by(&self.log, &transition) => {
+                self.route_input(LedgerInput::Evidence(Box::new(transition.certificate)))?
             }
             LedgerInput::Transition(transition) => {
                 self.chain.handle_unlinked_transition(&mut self.log, *transition)?;

@@ -2,18 +2,21 @@
 //!
 //! Both ends state how far their chains reach. The one that is ahead sends one transition at a time,
 //! and the other confirms each. The connection never becomes a link.
+//!
+//! After a fork, neither end may be able to extend the other's chain. A server that keeps finding an
+//! unknown key at a peer's address therefore also states earlier numbers, and compares the first header.
 
 use super::{Inboxes, NetworkSetup, PeerTable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rampart_core::ledger::LedgerInput;
 use rampart_types::{
-    ConfigurationChain, ConfigurationNumber, Epoch, Federation, IdentityKey, Transition,
-    TransitionHeader, encode,
+    ConfigurationChain, ConfigurationNumber, Epoch, Federation, IdentityKey, ServerIndex,
+    Transition, TransitionHeader, encode,
 };
 use std::time::{Duration, Instant};
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Mutex, oneshot, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 /// The limit on all that a peer can make this server buffer without a valid certificate.
@@ -44,6 +47,8 @@ pub(super) struct ChainExchange {
     verification_turn: Arc<Mutex<()>>,
     upload_turn: Mutex<()>,
     bytes_per_second: f64,
+    /// For each peer: the dials that have reached an unknown key since the chain had this number.
+    mismatch_counts: parking_lot::Mutex<BTreeMap<ServerIndex, (ConfigurationNumber, u32)>>,
 }
 
 impl ChainExchange {
@@ -55,6 +60,7 @@ impl ChainExchange {
             chain: Default::default(),
             verification_turn: Arc::default(),
             upload_turn: Mutex::default(),
+            mismatch_counts: Default::default(),
             bytes_per_second: setup.settings.upload_bytes_per_second as f64
                 / f64::from(RESOURCE_DIVISOR),
         }
@@ -92,6 +98,52 @@ impl ChainExchange {
             for transition in chain.list_transitions_after(peer_end.number) {
                 self.send_transition(stream, &chain, transition).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Counts a dial of `peer` that has reached `key`, and returns the number of the transition
+    /// to compare. Every second dial of an unknown key compares one, the newest first.
+    pub fn select_compared_number(
+        &self,
+        peer: ServerIndex,
+        key: &IdentityKey,
+    ) -> Option<ConfigurationNumber> {
+        // The holder of a retired key needs this server's chain.
+        let chain = self.get_chain().ok().filter(|chain| !self.has_known_key(chain, key))?;
+        let number = Some(chain.get_latest_configuration().number).filter(|it| it.0 > 0)?;
+        let mut counts = self.mismatch_counts.lock();
+        let previous = counts.get(&peer).filter(|it| it.0 == number);
+        let count = previous.map_or(0, |it| it.1.wrapping_add(1));
+        counts.insert(peer, (number, count));
+        (count % 2 == 1).then(|| ConfigurationNumber(number.0 - count / 2 % number.0))
+    }
+
+    /// Reads the peer's header of the transition to `number`, and presents its certificate to the ledger
+    /// if it is of another branch.
+    pub async fn compare_transition(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        number: ConfigurationNumber,
+    ) -> io::Result<()> {
+        let (epoch, previous) = (self.federation.epoch, ConfigurationNumber(number.0 - 1));
+        write_record(stream, &ChainEnd { epoch, number: previous }).await?;
+        let peer_end: ChainEnd = read_record(stream, MAX_HEADER_BYTES).await?;
+        if peer_end.epoch != epoch || peer_end.number < number {
+            return Ok(());
+        }
+        let TransitionHeader { certificate, .. } = read_record(stream, MAX_HEADER_BYTES).await?;
+        let (chain, checkpoint) = (self.get_chain()?, certificate.checkpoint);
+        let own = chain.list_transitions_after(previous).first();
+        if checkpoint.commit_index.get_epoch() != epoch
+            || own.is_none_or(|it| it.matches_checkpoint(&checkpoint))
+        {
+            return Ok(());
+        }
+        let turn = self.verification_turn.clone().lock_owned().await;
+        let verify = move || chain.is_fork_evidence(&certificate).then_some(certificate);
+        if let Some(certificate) = run_verification(turn, verify).await? {
+            self.inboxes.ledger.push(LedgerInput::Evidence(Box::new(certificate)).into());
         }
         Ok(())
     }
@@ -149,19 +201,27 @@ impl ChainExchange {
         if chain.get_latest_configuration().number + 1 != number {
             return Err(io::Error::other("another peer has supplied the transition"));
         }
-        let (sender, receiver) = oneshot::channel();
-        // The job keeps the turn, so a peer cannot shorten the pause by closing its connection.
-        tokio::task::spawn_blocking(move || {
-            let started_at = Instant::now();
-            let result = chain.verify_next_header(&header);
-            let _ = sender.send(result.map(|()| (chain, header)));
-            std::thread::sleep(
-                started_at.elapsed().min(MAX_VERIFICATION_DURATION) * (RESOURCE_DIVISOR - 1),
-            );
-            drop(turn);
-        });
-        receiver.await.map_err(io::Error::other)?.map_err(io::Error::other)
+        let verify = move || chain.verify_next_header(&header).map(|()| (chain, header));
+        run_verification(turn, verify).await?.map_err(io::Error::other)
     }
+}
+
+/// Runs `verify` on a blocking thread, which then pauses before it releases `turn`.
+async fn run_verification<T: Send + 'static>(
+    turn: OwnedMutexGuard<()>,
+    verify: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    // The job keeps the turn, so a peer cannot shorten the pause by closing its connection.
+    tokio::task::spawn_blocking(move || {
+        let started_at = Instant::now();
+        let _ = sender.send(verify());
+        std::thread::sleep(
+            started_at.elapsed().min(MAX_VERIFICATION_DURATION) * (RESOURCE_DIVISOR - 1),
+        );
+        drop(turn);
+    });
+    receiver.await.map_err(io::Error::other)
 }
 
 async fn write_record(

@@ -174,7 +174,7 @@ impl Identity {
             .and_then(|raw_keys| tls::decode_identity_key(raw_keys.first()?))
             .ok_or(HandshakeError::UnknownKey)?;
         let Some((peer, peer_id)) = self.peers.find_peer(&identity_key) else {
-            return Err(self.refuse_unknown_key(&mut stream, &identity_key).await);
+            return Err(self.refuse_unknown_key(&mut stream, &identity_key, dialled_peer).await);
         };
         if peer_id == self.own_id || dialled_peer.is_some_and(|expected| expected != peer) {
             return Err(HandshakeError::UnexpectedPeer(peer));
@@ -215,6 +215,7 @@ impl Identity {
         &self,
         stream: &mut TlsStream<TcpStream>,
         key: &IdentityKey,
+        dialled_peer: Option<ServerIndex>,
     ) -> HandshakeError {
         if stream.get_ref().1.alpn_protocol() != Some(tls::CHAIN_EXCHANGE_PROTOCOL) {
             return HandshakeError::UnknownKey;
@@ -229,7 +230,10 @@ impl Identity {
             if stream.read_u32_le().await? != UNKNOWN_KEY_MARKER {
                 stream.read_exact(&mut [0; HELLO_BYTES]).await?;
             }
-            self.chain_exchange.exchange_transitions(stream, key).await
+            match dialled_peer.and_then(|it| self.chain_exchange.select_compared_number(it, key)) {
+                Some(number) => self.chain_exchange.compare_transition(stream, number).await,
+                None => self.chain_exchange.exchange_transitions(stream, key).await,
+            }
         };
         if let Err(error) = exchange.await {
             tracing::debug!(%key, %error, "a chain exchange has ended early");

@@ -254,15 +254,30 @@ fn a_presented_certificate_that_contradicts_a_pruned_position_halts_all_servers(
     expect_fork_halt(&mut federation, 1..4);
 }
 
+/// Returns a first transition with `certificate`, whose change that does not cover.
+fn build_transition(
+    federation: &TestFederation,
+    certificate: CommitCertificate,
+) -> Box<Transition> {
+    let change = federation.federation.configuration.create_empty_change();
+    let (control_state, sealed_segment) = Default::default();
+    let digests = ControlDigests { control_state, sealed_segment };
+    Box::new(Transition { change, digests, certificate })
+}
+
+#[test]
+fn a_transition_of_another_branch_from_a_chain_exchange_halts_all_servers() {
+    let (mut federation, mut other) = create_branches([(3, 4), (2, 4)]);
+    let transition = build_transition(&federation, other.certificates.pop().unwrap());
+    federation.network.deliver(1, LedgerInput::Transition(transition));
+    expect_fork_halt(&mut federation, 1..4);
+}
+
 #[test]
 fn a_transition_of_another_branch_at_a_pruned_position_halts_all_servers() {
     let (mut federation, forked_certificate) = create_pruned_fork(false);
     let send_transition = |federation: &mut TestFederation, certificate| {
-        let change = federation.federation.configuration.create_empty_change();
-        let (control_state, sealed_segment) = Default::default();
-        let digests = ControlDigests { control_state, sealed_segment };
-        let message =
-            LedgerMessage::Transition(Box::new(Transition { change, digests, certificate }));
+        let message = LedgerMessage::Transition(build_transition(federation, certificate));
         federation.network.deliver(1, LedgerInput::Message { sender: ServerIndex(2), message });
     };
     let kept_certificate = federation.certificates[1].clone();

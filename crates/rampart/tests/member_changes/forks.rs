@@ -126,3 +126,12 @@ fn a_fork_with_four_rotations_on_the_shorter_branch_halts_both_branches_and_a_mi
     federation.start_server(0);
     (0..2).for_each(|index| federation.wait_for_cause(index, "forked_log"));
 }
+
+/// Server 0 has no link, because no other server knows its key.
+#[test]
+fn a_branch_halts_although_the_only_server_of_the_other_one_has_rotated_its_keys() {
+    let mut federation = start_federation(4);
+    create_fork(&mut federation, [&[0], &[3]], true);
+    FOUNDERS.into_iter().for_each(|index| federation.start_server(index));
+    (1..4).for_each(|index| federation.wait_for_cause(index, "forked_log"));
+}
