@@ -1,5 +1,6 @@
 //! The loops that carry inputs and outputs between the two machines, the disk and the network.
 
+use crate::ban_delay::BanDelay;
 use crate::clock::{CpuWaitMeter, measure_cpu_time};
 use crate::encoding_scheduler::EncodingScheduler;
 use crate::health::StallDetector;
@@ -146,7 +147,7 @@ impl Drivers {
         let detector = &shared.health.consensus_step;
         let (mut deadline, mut banned_peers) = (Timestamp::ZERO, ServerSet::EMPTY);
         let (mut meter, mut cpu_wait) = (CpuWaitMeter::new(), Duration::ZERO);
-        let mut busy_time = BusyTime::default();
+        let (mut busy_time, mut ban_delay) = (BusyTime::default(), BanDelay::default());
         while let Some((mut inputs, due_at)) = inbox.take_all_with_due_time(deadline) {
             if self.is_forked.load(Relaxed) {
                 // A turn that never ends would block the peer's requests to the ledger.
@@ -177,8 +178,10 @@ impl Drivers {
                         requests.push(LedgerInput::Request(request).into());
                     }
                     ConsensusOutput::Status(status) => {
-                        if status.banned_peers != banned_peers {
-                            banned_peers = status.banned_peers;
+                        let peers =
+                            ban_delay.select_unlinked_peers(status.banned_peers, read_clock());
+                        if peers != banned_peers {
+                            banned_peers = peers;
                             self.get_network().set_banned(banned_peers);
                         }
                         self.get_network().set_round_interval(status.round_interval);

@@ -4,6 +4,7 @@
 //! its own thread, and gives the API a [`ServerHandle`].
 
 pub mod api;
+mod ban_delay;
 mod clock;
 mod config;
 mod data_owner;
