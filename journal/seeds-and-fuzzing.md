@@ -43,6 +43,37 @@ Of the last row's runs, 3,097 had switches, 3,043 control events, 1,713 orders, 
 
 Two errors of the checker preceded these runs. It took the stub of a rejected event for an erased body. And its first stricter form required an enacted order for a stub, although readers withhold a body from the approval on.
 
+## Runs before 0.5.0
+
+A model ran these with the default options, and one process for each seed. A build ran until the next one was ready, which ended its running seeds without a result.
+55% of the seeds combined pruning, orders, changes of members and resumes.
+
+| Commit | Seeds from | Passed | Failed |
+|---|---|---|---|
+| `d5009046` | 910003000 | 490 | 1 |
+| `a4cda5cb` with the [cache](simulator-throughput.md#a-cache-of-pure-functions) | 910010000, 910020000 | 2,589 | 0 |
+| `2b4493d0` | 910030000, 910040000 | 3,917 | 3 |
+| `f25a84ce` | 910050000 | 530 | 0 |
+
+All four failures are timeouts of the checks on the disks, while commits continue. None is fixed.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 910003068 | 143 of 167 segments sealed | [seed-08](bugs/seed-08-one-seal-for-each-commit.md): protocol version 8 seals once in 8.4 rounds |
+| 910040551 | An erased body in `wal-0` | [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md), by a liar with `replay`. It converges once that liar stops |
+| 910040978 | The seals end just before the timeout, and a read of a pruned entry misses it | [seed-07](bugs/seed-07-seal-records-in-a-small-replay-window.md), with a `replay_window` of 60 |
+| 910041195 | 174 segments sealed, one in 27 rounds | seed-07. With later expiry positions it seals 547, and still fails at the rate of seed-08 |
+
+**Slow seeds.** The seeds from 77410000 with `--servers 4 --pruning --orders --resumes --member-changes` were suspected of a busy loop. Of 100, 97 pass, in 9 s on average for the first 60.
+Those options keep protocol version 8, so a run lasts for thousands of rounds until its backlog is sealed. The other three show seed-08, and converge with `--allow-known-issues`.
+The slowest, 77410068, then takes 336 s: a liar extends its log to 113,861 entries in 12,956 rounds. Seed 77410009 takes 68 s because it uses real BLS keys.
+
+**Second reading of two changed checks,** by a model that wrote neither. It read the code, and planted no bug.
+
+- `--allow-known-issues` is off by default, and without it the deadline is that of 0.4.0. Two tests set it: one also requires the failure without it, and the other is about the copies after a liar has stopped.
+- `a_receipt_beyond_a_rolled_back_log_stops_all_commits_until_a_resume` waits for fewer than 13 rounds only if the last certificate is about `gc_depth` rounds old. A server that certified again would raise the GC round and restore the full wait.
+  If proposals have already paused at the restart, the wait is empty, and the test can miss a certificate that forms later. The old test timed out in that case, with or without a bug.
+
 ## Fuzzing
 
 Seven targets are new: `dealing`, `entry_query`, `history_session`, `resume_file`, `s3_reply`, `sealed_object` and `setting`. Each of the 26 ran for at least 300 s, but on the loaded machine most got only 15 to 80 s of CPU time.

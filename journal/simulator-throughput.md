@@ -41,6 +41,13 @@ With backtraces 13 differed, which looked like a change of the runs: a failed st
 
 The rest of the profile is flat: no function of the project has over 4%.
 
+| Further step | CPU time of a seed, on a machine with a load average of about 100 |
+|---|---|
+| Profile-guided optimization, trained on 60 seeds | 3.2 s on 1,074 seeds before, and 2.7 s on 1,515 others after. Two alternating runs of the same 30 gave 3.6 and 3.0 s before, and 2.6 and 3.0 s after |
+| Transparent huge pages for the allocator | 6 and 8% less, in two concurrent runs of those 30 |
+
+Neither is in the project's build. With both, 20,000 seeds take about 15 core-hours on that machine.
+
 ## The old stalls
 
 | Seed | Result | Cause |

@@ -13,6 +13,18 @@ With the [early votes](seed-08-one-seal-for-each-commit.md) of protocol version 
 
 **Test.** `seeds::sealing_is_not_delayed_by_a_liar_that_fills_the_replay_window` compares those two runs, and is expected to fail.
 
+**A later expiry position would fix it.** Execution accepts an event if its expiry is at most one window after its position, so a record can anticipate the log's growth.
+In a patched simulator, each `seal` record after the faults got such an offset. That also confirms the cause for two default seeds at `2b4493d0`:
+
+| Offset, in windows | Convergence of seed 910040978 | Seals of seed 910041195, under version 8 |
+|---|---|---|
+| 0, as today | Over 200 s | 174 |
+| 0.5 | 20.8 s | 547, still too few |
+| Two copies, with 0 and 1 | 20.8 s | 466, still too few |
+
+A fixed offset fails on an idle log, where the record is not valid yet. The next step is a second copy from `RecordSubmitter` once a record has expired unordered.
+It is not implemented: it changes the runs of the pinned seeds, and no time remained to check those.
+
 **Why the seed did not finish.** The convergence check read all logs and shards in each of its 4,000 round intervals, while the liar extended them: over nine CPU minutes.
 The interval between scans now grows, and the seed fails in 32 s. Seed 108 of `--small-segments --servers 4` needs 25,000 round intervals for its seals, and now passes in 6 s.
 Both times are from a development build. The first guess, that `seal` records fill segments endlessly, was wrong.
