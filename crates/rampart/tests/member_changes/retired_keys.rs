@@ -103,7 +103,11 @@ async fn a_retry_keeps_its_position_and_retired_keys_prove_no_expiry() {
         client.get_verifier().get_chain().clone(),
     );
     let header = member.get_handover_proof(ConfigurationNumber(0)).await.unwrap().body;
-    assert_eq!(json!(header), json!(chain.build_header(&transition.configurations[0])));
+    // The signers of one checkpoint can differ between servers.
+    chain.verify_certificate(&header.certificate).unwrap();
+    let mut expected_header = chain.build_header(&transition.configurations[0]);
+    expected_header.certificate.quorum = header.certificate.quorum.clone();
+    assert_eq!(json!(header), json!(expected_header));
     let error = member.get_handover_proof(ConfigurationNumber(1)).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
     let later_events: Vec<_> = (2..102).map(|nonce| sign_event(nonce, Position(1000))).collect();
