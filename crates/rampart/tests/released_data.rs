@@ -70,4 +70,7 @@ fn a_joiner_whose_segments_release_0_4_0_has_joined_keeps_its_log() {
         assert_eq!(run_rampart(cluster.get_directory(), &command).expect_success(), expected);
         cluster.kill(3);
     }
+    // This joiner could replay its whole log. One that lacks its first entries would start empty.
+    let log = cluster.read_log(3);
+    assert!(!log.contains("no certificate follows the installed snapshot"), "{log}");
 }
