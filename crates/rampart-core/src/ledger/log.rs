@@ -493,7 +493,11 @@ impl Log {
         let new_head = LogHead::from(&block.state);
         if self.pending_base.is_some() {
             let base = self.pending_base.take_if(|base| base.get_log_size() < new_head.log_size);
-            return base.map_or(Ok(()), |base| self.install_base(*base, block));
+            let Some(base) = base else { return Ok(()) };
+            // Executed commits can overtake a snapshot, and consensus delivers none of them again.
+            if new_head.commit_index > self.get_executed_index() {
+                return self.install_base(*base, block);
+            }
         }
         if new_head.commit_index <= self.get_executed_index() {
             return self.certify(&block.state.certificate);

@@ -650,3 +650,27 @@ fn an_empty_server_waits_for_a_late_offer_of_a_snapshot_but_not_for_a_missing_on
     let first_position = join_with_manifest_delay(Some(Duration::from_millis(800)));
     assert!(first_position > Position(1), "it has downloaded all entries");
 }
+
+/// A server that has lost its log can replay many commits of its write-ahead log before any certificate.
+#[test]
+fn a_snapshot_does_not_replace_executed_commits_that_have_overtaken_it() {
+    let mut federation = TestFederation::start_with_stripes(4, 3, 16);
+    federation.seal_segments(20);
+    federation.commit_votes(12, 100);
+    let (mut entries, certificates) = (federation.read_log(0), federation.certificates.clone());
+    federation.commit_votes(1, 1);
+    federation.network.start(JOINER);
+    for checkpoint in certificates.iter().map(|it| it.checkpoint) {
+        let count = entries.partition_point(|it| it.position <= checkpoint.log_size);
+        let events =
+            Vec::from_iter(entries.drain(..count).filter_map(|it| it.get_event().cloned()));
+        federation.send_commit(JOINER, checkpoint.commit_index.0, &events, &[]);
+        federation
+            .network
+            .run_until(|it| it.get_process(JOINER).checkpoints.last() == Some(&checkpoint));
+    }
+    federation.wait_for_joiner();
+    assert_eq!(federation.get_joiner_log().get_first_position(), Position(1));
+    assert_eq!(federation.commit(&federation.create_votes(5)).len(), 5);
+    assert_eq!(federation.read_log(JOINER), federation.read_log(0));
+}
