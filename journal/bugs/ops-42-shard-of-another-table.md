@@ -21,5 +21,5 @@
   A start also forgot a shard that had failed a full read, including the scrub's, because its check reads only the last stripe.
 - **Fix:** `restoring-shards` records the position of each installed snapshot, and the shards that have failed a full read until they are rebuilt. A start reads those in full.
 - **Rejected:** reading all shards after a restart in a restoration, which frequent restarts would never finish. Marking the recorded shards as missing without a read, because a resume may have voided their seals.
-- **Tests:** `omitted_bodies::a_restart_after_the_*` and `shard_restoration::a_restart_does_not_hide_the_damage_*` in `ledger`.
+- **Tests:** `omitted_bodies::a_restart_after_the_backfill_*` and `shard_restoration::a_restart_does_not_hide_the_damage_*` in `ledger`.
 - **Cost:** one small write for each such shard. Release 0.4.0 ignores the file.

@@ -11,7 +11,7 @@ mod url;
 
 pub use export::{ExportReader, SegmentName, SegmentReader};
 pub use history::HistorySource;
-pub use shards::ShardLocations;
+pub use shards::{MovedDirectory, ShardLocations};
 pub use url::{StoreUrl, UploadSettings};
 
 use crate::handle::SharedState;

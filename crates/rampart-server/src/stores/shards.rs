@@ -4,11 +4,13 @@
 //! renames it to `NAME.moving`, and removes that file once only the configured store has a copy.
 //! Copies in two stores are therefore equal, or hidden by a newer one in `data/`.
 
+mod moved_directory;
 mod mover;
 mod reserve;
 #[cfg(test)]
 mod tests;
 
+pub use moved_directory::MovedDirectory;
 pub(crate) use mover::ShardMover;
 
 use super::StoreUrl;
@@ -352,8 +354,7 @@ impl Shared {
     }
 
     fn list_local_names(&self, prefix: &str) -> io::Result<BTreeSet<String>> {
-        let names = self.local.list_objects(prefix)?;
-        Ok(names.iter().map(|it| it.strip_suffix(MOVING_SUFFIX).unwrap_or(it).to_owned()).collect())
+        MovedDirectory(self.local.clone()).list_objects(prefix).map(BTreeSet::from_iter)
     }
 }
 

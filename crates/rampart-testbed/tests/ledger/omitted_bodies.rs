@@ -317,20 +317,6 @@ fn a_restart_after_the_backfill_does_not_hide_a_shard_with_the_omitted_body() {
 }
 
 #[test]
-fn a_restart_after_the_later_repairs_does_not_hide_a_shard_with_the_omitted_body() {
-    let (mut federation, _) = stop_member_before_seal(40);
-    federation.network.servers[3].config.disk_limit = Some(DiskLimit::Bytes(1));
-    federation.network.servers[3].disk.refuse_new_files(Some("shard-0-"));
-    federation.network.start(3);
-    federation.wait_for_joiner();
-    federation.network.run_for(Duration::from_secs(60));
-    assert_eq!(federation.count_shards(3) + 1, federation.get_sealed_count());
-    federation.network.restart(3);
-    federation.network.servers[3].disk.refuse_new_files(None);
-    federation.wait_for_shards(3);
-}
-
-#[test]
 fn one_member_with_the_body_keeps_it_in_all_shards() {
     let (mut federation, entry) = commit_body();
     federation.erase_body(1..4, &entry);

@@ -150,6 +150,9 @@ fn an_import_returns_the_shards_of_a_data_directory_that_was_moved_away() {
     let expected = read_first_stripe(&cluster, &format_url(&cluster, "export"));
     cluster.kill(3);
     fs::rename(directory.join("server-3/data"), directory.join("moved")).unwrap();
+    // A server that has stopped during an upload leaves this name.
+    fs::rename(directory.join("moved/shard-0-0"), directory.join("moved/shard-0-0.moving"))
+        .unwrap();
     for server in 0..2 {
         fs::remove_file(cluster.get_home(server).join("data/shard-0-0")).unwrap();
     }
@@ -250,6 +253,10 @@ fn import_shards_with_erased_body(is_lost_before_order: bool) {
         cluster.wait_until_current(&[0, 1, 2, 3]);
     }
     run_rampart(&directory, &imports[0]).expect_failure(1, "repeat this command");
+    // One spare decodes nothing, so the repair cannot have replaced it.
+    cluster.restart(1);
+    cluster.wait_until_current(&[1]);
+    assert!(data[1].join("shard-spare-1-0").exists());
     wait_until("both imports have succeeded", || {
         imports.each_ref().map(|it| run_rampart(&directory, it).exit_code) == [Some(0); 2]
     });

@@ -149,7 +149,7 @@ impl ResealingWorker {
         let (mut stored_shards, listing_result) = match self.clean_listing == listing_key {
             true => (BTreeMap::new(), Ok(())),
             false => match shards.list_shard_generations() {
-                Ok(generations) => (generations, shards.remove_replaced_spares(state)),
+                Ok(generations) => (generations, shards.remove_replaced_spares(&**log, state)),
                 Err(error) => (BTreeMap::new(), Err(error)),
             },
         };

@@ -109,7 +109,26 @@ impl ShardMover {
                 break;
             }
         }
-        result.and(self.forget_empty_stores())
+        result.and(self.forget_empty_stores()).and_then(|()| self.check_denied_objects())
+    }
+
+    /// Fails with the first object that a store still refuses to read. No repair replaces a spare, or a
+    /// shard that the peers cannot decode, so only the operator can end that.
+    fn check_denied_objects(&self) -> io::Result<()> {
+        let names = self.shared.denied_names.lock().clone();
+        for name in names {
+            for holder in self.shared.find_holders(&name) {
+                let (url, store) = holder?;
+                store.objects.read_object(&name, 0..1).map_err(|error| {
+                    add_url(
+                        &url,
+                        io::Error::new(error.kind(), format!("cannot read {name}: {error}")),
+                    )
+                })?;
+            }
+            self.shared.denied_names.lock().remove(&name);
+        }
+        Ok(())
     }
 
     fn get_target_marker(&self) -> Option<&str> {

@@ -4,7 +4,7 @@ use crate::output::{Output, create_progress_bar, print_diagnostic};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use rampart_core::ledger::sealing::{DECODING_INDEXES, ShardStore, ShardWriter, StoredTable};
 use rampart_server::Home;
-use rampart_server::stores::{HistorySource, ShardLocations, StoreUrl};
+use rampart_server::stores::{HistorySource, MovedDirectory, ShardLocations, StoreUrl};
 use rampart_storage::{DirectoryStore, ErasedEvents, FileDisk, read_stored_control_state};
 use rampart_types::fragments::{FragmentSet, VerifiedFragments, encode_stripe};
 use rampart_types::merkle::MerkleFrontier;
@@ -115,7 +115,7 @@ pub fn run_import(arguments: ImportArguments, output: Output) -> Result<()> {
 /// Opens `url` as a store with shards if it has any, or else as a source of entries.
 fn open_source(url: &str, federation: &Federation) -> Result<Source> {
     if let Some(store) = url.parse::<StoreUrl>().ok().and_then(|it| it.open_store(None).ok()) {
-        let shards = ShardStore { shards: store.clone(), tables: store };
+        let shards = ShardStore { shards: Arc::new(MovedDirectory(store.clone())), tables: store };
         let generations = shards.list_shard_generations();
         if !generations.context("cannot list the source")?.is_empty() {
             return Ok(Source::Shards(shards));

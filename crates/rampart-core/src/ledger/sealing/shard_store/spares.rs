@@ -5,7 +5,7 @@
 //! can have any other form, as that of a void order (N5).
 
 use super::{ShardStore, format_name, list_generations};
-use crate::ledger::control::ControlState;
+use crate::ledger::{control::ControlState, sealing::SharedLog};
 use rampart_types::fragments::{FragmentSet, encode_stripe};
 use rampart_types::{
     BodyPolicy, Committee, Configuration, DECODING_FRAGMENT_COUNT, Entry, FRAGMENT_COUNT, Position,
@@ -101,8 +101,25 @@ impl ShardStore {
             .collect()
     }
 
+    fn has_sealed_stripe(
+        &self,
+        log: &dyn SharedLog,
+        first: Position,
+        stripe_entry_count: u64,
+    ) -> io::Result<bool> {
+        let stored = log.find_seal(first).map(|it| self.read_sealed_table(&it)).transpose()?;
+        let Some(stored) = stored.flatten() else { return Ok(false) };
+        let row_index = (first.0 - stored.seal.first_position.0) / stripe_entry_count;
+        self.open_shard(&stored)?.map_or(Ok(false), |it| it.has_stripe(row_index as usize))
+    }
+
     /// Removes the spares that could reproduce a body of another order, once that order is sealed.
-    pub fn remove_replaced_spares(&self, state: &ControlState) -> io::Result<()> {
+    /// One of generation 0 may be an import's only copy of a lost stripe, which the repair has yet to replace.
+    pub fn remove_replaced_spares(
+        &self,
+        log: &dyn SharedLog,
+        state: &ControlState,
+    ) -> io::Result<()> {
         let (seals, policy) = (state.get_seals(), state.get_body_policy());
         let stripe_entry_count = state.build_parameters().stripe_entry_count;
         for (first, generations) in list_generations(&*self.shards, SPARE_KIND)? {
@@ -114,6 +131,11 @@ impl ShardStore {
             // A later one is void if the log has passed it. Otherwise `state` may be behind the store.
             let known_generations = generations.range(..=latest.max(seals.get_sealed_size()));
             for generation in known_generations.filter(|it| **it != latest) {
+                if *generation == Position(0)
+                    && !self.has_sealed_stripe(log, Position(first), stripe_entry_count)?
+                {
+                    continue;
+                }
                 self.shards.remove_object(&format_name(SPARE_KIND, first, *generation))?;
             }
         }

@@ -222,3 +222,21 @@ fn a_refused_object_blocks_no_other_shard_and_can_be_repaired_but_is_not_lost() 
     check_shards(&shards, ["zero", "one"]);
     assert!(!shards.has_unlisted_location());
 }
+
+#[test]
+fn a_pass_reports_a_refused_object_until_the_store_reads_it_again() {
+    let fixture = Fixture::new();
+    let (shards, mut mover) = fixture.fill_first_store();
+    let replace_objects = |objects| {
+        let mut state = shards.0.state.lock();
+        std::mem::replace(&mut state.remotes[0].listing.as_mut().unwrap().0.objects, objects)
+    };
+    let objects = shards.0.find_holders("shard-0-0").remove(0).unwrap().1.objects;
+    let objects = replace_objects(Arc::new(DenyingStore(objects)) as Arc<dyn ObjectStore>);
+    assert_eq!(read_shard(&shards, "shard-0-0"), None);
+    check_error(mover.run_pass(), "cannot read shard-0-0: permission denied");
+    assert!(shards.has_unlisted_location());
+    replace_objects(objects);
+    mover.run_pass().unwrap();
+    assert!(!shards.has_unlisted_location());
+}
