@@ -26,5 +26,7 @@ Peers already exchanged such headers. A proven claim blocks the client from the 
 
 The wait downloads the chain from the `f + 1` other servers with the newest checkpoints, whatever their state, so a liar cannot withhold a change that an honest one has. While a client is blocked, each poll does so too.
 
+The first version asked only for the handover after the client's newest configuration, and let a claim expire for good. Both were wrong: [fix-131](bugs/fix-131-void-transition-defeats-a-claim.md), [fix-132](bugs/fix-132-expired-claim-is-never-proven.md).
+
 **Costs.** One more endpoint. A claimant gets one request for each committee at which the chain stalls for 1 s, which lengthens that wait by 1 s.
 A poll still cancels a download after 3 s without a transition. A blocked client gets a larger one by signing, or with a receipt or a page of the informed server, so a lookup of an absent event fails until then.

@@ -3,7 +3,7 @@
 // That proof is small whatever the size of the transition.
 
 import type { ChainFollower } from "./chain.js";
-import { TRANSITION_HEADER } from "./configuration.js";
+import { TRANSITION_HEADER, type TransitionHeader } from "./configuration.js";
 import { getEpoch } from "./continuity.js";
 import { isTransient } from "./errors.js";
 import type { Federation } from "./federation.js";
@@ -11,7 +11,7 @@ import type { Checkpoint } from "./formats.js";
 import { parseReply, type Reply } from "./http.js";
 import { CHAIN_IMPORT_INTERVAL_MS, HEDGE_DELAY_MS, POLL_TIMEOUT_MS, RETRY_DELAY_MS } from "./policy.js";
 import type { ServerList } from "./servers.js";
-import { timeSlicer } from "./steps.js";
+import { type Steps, timeSlicer } from "./steps.js";
 import { createSharedController, sleepFor } from "./timers.js";
 
 /** Repeats `request` after each transient error, until `signal` is aborted. It ignores the last error. */
@@ -25,6 +25,12 @@ export class SignerClaims {
   private readonly refutedDigests = new Map<string, string>();
   /** For each server that has named known signers, its unverified `commit_index`. */
   private readonly otherReplies = new Map<string, number>();
+  /** Those of `otherReplies` that were `current`. */
+  private readonly currentUrls = new Set<string>();
+  /** The servers that have had a failed request for a checkpoint since their last reply. */
+  private readonly interruptedUrls = new Set<string>();
+  /** The servers for which no request for a proof has ended since their last wait began. */
+  private readonly unansweredUrls = new Set<string>();
   /** For each server for whose claim a poll has timed out, the progress of the chain at that time. */
   private readonly expiryProgress = new Map<string, string>();
   /** For each server that has proven a claim, the verified final checkpoint of that transition. */
@@ -40,10 +46,24 @@ export class SignerClaims {
   ) {}
 
   /** Records the unverified checkpoint with which a server has answered a poll. */
-  recordReply(url: string, { committee_digest: digest, commit_index: commitIndex }: Checkpoint): void {
-    for (const map of [this.claimedDigests, this.otherReplies]) map.delete(url);
+  recordReply(url: string, { committee_digest: digest, commit_index: commitIndex }: Checkpoint, isCurrent: boolean): void {
+    for (const map of [this.claimedDigests, this.otherReplies, this.currentUrls]) map.delete(url);
+    // An outage may have let the claim expire. Beside a `current` server, a liar could so delay every poll.
+    const hadOutage = this.interruptedUrls.delete(url) || this.unansweredUrls.has(url);
+    if (hadOutage && this.currentUrls.size === 0) this.expiryProgress.delete(url);
+    if (isCurrent && this.federation.hasCommittee(digest)) this.currentUrls.add(url);
     if (this.federation.hasCommittee(digest)) this.otherReplies.set(url, commitIndex);
     else if (this.refutedDigests.get(url) !== digest) this.claimedDigests.set(url, digest);
+  }
+
+  /** Records that a request for the checkpoint of a server has failed. */
+  recordFailure(url: string): void {
+    this.interruptedUrls.add(url);
+  }
+
+  /** Returns whether a server has a claim, even an expired one, and no other is `current`. */
+  hasUncontestedClaim(url: string): boolean {
+    return this.claimedDigests.has(url) && this.currentUrls.size === 0;
   }
 
   /** Records that the chain of a server lacks the signers of `checkpoint`. */
@@ -79,9 +99,10 @@ export class SignerClaims {
       const isDue = performance.now() - progressTime >= HEDGE_DELAY_MS || (queriedDigest === "" && !this.hasCredibleClaims());
       if (isDue && queriedDigest !== committeeDigest) {
         [queriedDigest, progressTime] = [committeeDigest, performance.now()];
-        for (const url of urls) if (this.hasOpenClaim(url)) void retryRequest(() => this.fetchClaimProof(url, signal), signal);
+        for (const url of urls) if (this.hasOpenClaim(url)) void this.fetchClaimProof(url, signal);
       }
-      if (performance.now() - progressTime >= POLL_TIMEOUT_MS) urls.forEach((url) => this.expireClaim(url));
+      // Without a `current` server, the others are likely to be outdated.
+      if (performance.now() - progressTime >= (this.currentUrls.size === 0 ? 2 : 1) * POLL_TIMEOUT_MS) urls.forEach((url) => this.expireClaim(url));
       else await sleepFor(CHAIN_IMPORT_INTERVAL_MS, callerSignal);
     }
     controller.abort(null);
@@ -90,19 +111,39 @@ export class SignerClaims {
   /** Returns whether a server's claim would also count without its chain. Otherwise a delay could let the poll confirm retired signers. */
   async canDelayDownload(url: string, signal: AbortSignal): Promise<boolean> {
     // Release 0.4.0 serves no proofs. A liar can only delay its own download.
-    return this.hasCredibleClaims() || this.requestProof(url, signal).then(() => true, () => false);
+    return this.hasCredibleClaims() || this.requestProof(url, this.federation.configurationNumber, signal).then(() => true, () => false);
   }
 
-  private requestProof(url: string, signal: AbortSignal): Promise<Reply> {
-    return this.servers.sendRequest(url, `/v1/proofs/handover?after=${this.federation.configurationNumber}`, { signal });
+  private requestProof(url: string, number: number, signal: AbortSignal): Promise<Reply> {
+    return this.servers.sendRequest(url, `/v1/proofs/handover?after=${number}`, { signal });
   }
 
-  /** Records the proof of a server that a transition follows the known chain. Throws if it has none. */
+  /**
+   * Records the proof of a server that a transition follows the known chain, if it has one.
+   * A resume may have voided the end of that chain, so it asks for the handover of each committee, newest first.
+   */
   private async fetchClaimProof(url: string, signal: AbortSignal): Promise<void> {
-    const { next_digest, digests, certificate } = parseReply((await this.requestProof(url, signal)).body);
-    const header = TRANSITION_HEADER.parse({ next_digest, digests, certificate }, "header");
-    await timeSlicer.runSteps(this.federation.verifyHeaderInSteps(header), signal, { isUrgent: true });
-    this.proofs.set(url, header.certificate.checkpoint);
+    const { federation } = this;
+    this.unansweredUrls.add(url);
+    let isProven = false;
+    for (let number = federation.configurationNumber; number >= 0 && !isProven; number--) {
+      if (federation.getTransition(number)?.change.dealings_digest === null) continue;
+      await retryRequest(async () => {
+        const { body } = await this.requestProof(url, number, signal).finally(() => signal.aborted || this.unansweredUrls.delete(url));
+        const { next_digest, digests, certificate } = parseReply(body);
+        const header = TRANSITION_HEADER.parse({ next_digest, digests, certificate }, "header");
+        await timeSlicer.runSteps(this.verifyProofInSteps(header), signal, { isUrgent: true });
+        this.proofs.set(url, header.certificate.checkpoint);
+        isProven = true;
+      }, signal);
+    }
+  }
+
+  /** Throws unless `header` follows the known chain, or proves that a resume has voided its end. */
+  private *verifyProofInSteps(header: TransitionHeader): Steps<void> {
+    const number = this.federation.findContradictedNumber(header.certificate);
+    const result = number !== undefined && (yield* this.federation.verifyRollbackInSteps(number - 1, header.certificate));
+    if (result !== "proven") yield* this.federation.verifyHeaderInSteps(header);
   }
 
   private expireClaim(url: string): void {
@@ -114,7 +155,8 @@ export class SignerClaims {
   /** Returns whether the chain lacks the transition with the verified `finalCheckpoint`, and no known resume can have voided it. */
   private lacksTransition(finalCheckpoint: Checkpoint): boolean {
     const lastPosition = this.federation.getTransition()?.certificate.checkpoint.log_size ?? 0;
-    return this.federation.hasPresentSigners(finalCheckpoint) && finalCheckpoint.log_size > lastPosition && getEpoch(finalCheckpoint) >= this.getKnownEpoch();
+    const epochDistance = getEpoch(finalCheckpoint) - this.getKnownEpoch();
+    return epochDistance > 0 || (epochDistance === 0 && this.federation.hasPresentSigners(finalCheckpoint) && finalCheckpoint.log_size > lastPosition);
   }
 
   /** Returns the final checkpoint of a proven transition that the chain still lacks after a poll. */

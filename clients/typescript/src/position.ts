@@ -167,8 +167,12 @@ export class PositionTracker {
 
   /** Returns a server's unverified certificate, and removes the transitions that it voids. */
   private async fetchServerCheckpoint(url: string, signal: AbortSignal): ReturnType<typeof fetchCheckpoint> {
-    const reply = await fetchCheckpoint(this.servers, url, signal);
-    this.signerClaims.recordReply(url, reply.certificate.checkpoint);
+    signal.throwIfAborted();
+    const reply = await fetchCheckpoint(this.servers, url, signal).catch((error: unknown) => {
+      this.signerClaims.recordFailure(url);
+      throw error;
+    });
+    this.signerClaims.recordReply(url, reply.certificate.checkpoint, reply.isCurrent);
     await this.chainFollower.recordServerCertificate(url, reply.certificate);
     return reply;
   }
@@ -311,7 +315,7 @@ export class PositionTracker {
     let chainWait: Promise<void> | undefined;
     const waitForChains = () => (chainWait ??= this.waitForChains(callerSignal).finally(() => (chainWait = undefined)));
     const askServer = async (url: string) => {
-      const [controller, isResponsive] = [createSharedController(), this.isResponsive(url)];
+      const [controller, isResponsive] = [createSharedController(), this.isResponsive(url) || this.signerClaims.hasUncontestedClaim(url)];
       const { signal } = controller;
       const lacksChain = () => !signal.aborted && this.signerClaims.hasOpenClaim(url);
       void sleepFor(isResponsive ? POLL_TIMEOUT_MS : HEDGE_DELAY_MS, AbortSignal.any([signal, callerSignal])).then(async () => {

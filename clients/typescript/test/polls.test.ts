@@ -108,6 +108,11 @@ function claimLaterSigners(header?: object): RequestListener {
   };
 }
 
+/** Returns a server of `branch` that refuses to send its chain. */
+function refuseChain(branch: Branch): RequestListener {
+  return (request, response) => (request.url!.includes("configurations") ? sendJson(response, 429, { code: "overloaded" }) : serveBranch(branch)(request, response));
+}
+
 /** Returns whether a new client accepts the receipt of the last entry of `branch`. */
 async function acceptsLastEntry(context: TestContext, branch: Branch, listeners: RequestListener[]): Promise<boolean> {
   return (await connectClient(context, listeners)).fetchEvent(branch.entries.at(-1)!.id).then(Boolean, () => false);
@@ -137,6 +142,22 @@ test("a claim needs a new proof after each change of the known signers", TEST_OP
   // A refused lookup does not wait for its poll, which downloads the first transition.
   while (client.federation.configurationNumber === 0) await sleep(100, await checkRefusal(), { signal: context.signal });
   await checkRefusal();
+});
+
+test("a member proves its claim although the client has imported a void transition", TEST_OPTIONS, async (context) => {
+  const members = founders.startEpoch(1).activateChange([1]).addPosts("new", 1);
+  const checkClient = (voided: Branch) => acceptsLastEntry(context, voided, [serveBranch(voided), refuseChain(members)]);
+  const results = [[0], []].map((indexes) => founders.addPosts("void", 2).activateChange(indexes).addPosts("void", 1)).map(checkClient);
+  assert.deepEqual(await Promise.all(results), [false, false]);
+});
+
+test("a claim that has expired during an outage of its server is proven after that", TEST_OPTIONS, async (context) => {
+  const member = refuseChain(founders.startEpoch(1).activateChange([1]).addPosts("new", 1));
+  let [requestCount, isBack] = [0, false];
+  const client = await connectClient(context, [serveWithoutQuorum(outdated), (request, response) => (requestCount++ === 0 || isBack ? member(request, response) : response.destroy())]);
+  assert.ok(await client.fetchEvent(outdatedEntry.id), "no informed server answers");
+  isBack = true;
+  await assert.rejects(client.fetchEvent(outdatedEntry.id));
 });
 
 test("one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {

@@ -25,6 +25,12 @@ pub(crate) struct SignerClaims {
     expired_indexes: BTreeSet<usize>,
     /// For each server that has named known signers, its unverified checkpoint.
     other_replies: HashMap<usize, Checkpoint>,
+    /// Those of `other_replies` that were `current`.
+    current_indexes: BTreeSet<usize>,
+    /// The servers that have had a failed request for a checkpoint since their last reply.
+    interrupted_indexes: BTreeSet<usize>,
+    /// The servers for which no request for a proof has ended since their last wait began.
+    unanswered_indexes: BTreeSet<usize>,
     /// For each server that has proven a claim, the verified final checkpoint of that transition.
     proofs: HashMap<usize, Checkpoint>,
     /// The latest of `proofs` whose transition no server had delivered when its claim expired.
@@ -47,9 +53,11 @@ fn lacks_transition(
     final_checkpoint: &Checkpoint,
 ) -> bool {
     let latest = chain.get_latest_configuration();
-    final_checkpoint.committee_digest == latest.committee_digest
-        && chain.find_configuration_number(final_checkpoint.log_size) == latest.number
-        && final_checkpoint.commit_index.get_epoch() >= known_epoch
+    let epoch = final_checkpoint.commit_index.get_epoch();
+    epoch > known_epoch
+        || epoch == known_epoch
+            && final_checkpoint.committee_digest == latest.committee_digest
+            && chain.find_configuration_number(final_checkpoint.log_size) == latest.number
 }
 
 impl SignerClaims {
@@ -60,16 +68,30 @@ impl SignerClaims {
         chain: &ConfigurationChain,
         server_index: usize,
         checkpoint: Checkpoint,
+        is_current: bool,
     ) -> bool {
         let digest = checkpoint.committee_digest;
         self.claimed_digests.remove(&server_index);
         self.other_replies.remove(&server_index);
+        self.current_indexes.remove(&server_index);
+        // An outage may have let the claim expire. Beside a `current` server, a liar could so delay every poll.
+        let had_outage = self.interrupted_indexes.remove(&server_index)
+            || self.unanswered_indexes.contains(&server_index);
+        if had_outage && self.current_indexes.is_empty() {
+            self.expired_indexes.remove(&server_index);
+        }
         if has_committee(chain, &digest) {
             self.other_replies.insert(server_index, checkpoint);
+            self.current_indexes.extend(is_current.then_some(server_index));
         } else if self.refuted_digests.get(&server_index) != Some(&digest) {
             self.claimed_digests.insert(server_index, digest);
         }
         self.claimed_digests.contains_key(&server_index)
+    }
+
+    /// Records that a request for the checkpoint of a server has failed.
+    pub fn record_failure(&mut self, server_index: usize) {
+        self.interrupted_indexes.insert(server_index);
     }
 
     /// Records that the chain of a server lacks the signers of `digest`.
@@ -189,6 +211,9 @@ impl FederationClient {
             }
             let digest =
                 self.get_verifier().get_chain().get_latest_configuration().committee_digest;
+            // Without a `current` server, the others are likely to be outdated.
+            let timeout_factor =
+                if self.lock_signer_claims().current_indexes.is_empty() { 2 } else { 1 };
             // Each committee needs its own proofs, which would slow down a chain that keeps arriving.
             let is_due = progress_time.elapsed() >= HEDGE_DELAY.min(self.get_poll_timeout())
                 || queried_digest.is_none() && !self.has_credible_claims();
@@ -196,7 +221,7 @@ impl FederationClient {
                 progress_time = Instant::now();
                 let open_indexes = &self.list_open_claims() & indexes;
                 requests = open_indexes.into_iter().map(|it| self.fetch_claim_proof(it)).collect();
-            } else if progress_time.elapsed() >= self.get_poll_timeout() {
+            } else if progress_time.elapsed() >= timeout_factor * self.get_poll_timeout() {
                 let (epoch, chain) = (self.get_known_epoch(), self.get_verifier().get_chain());
                 return self.lock_signer_claims().expire_claims(&chain, epoch, indexes);
             }
@@ -206,12 +231,29 @@ impl FederationClient {
     }
 
     /// Records the proof of the server at `index` that a transition follows the known chain, if it has one.
+    /// A resume may have voided the end of that chain, so it asks for the handover of each committee, newest first.
     async fn fetch_claim_proof(&self, index: usize) {
-        let request = || self.servers[index].get_handover_proof(self.get_configuration_number());
-        if let Some(Labelled { body: header, .. }) = self.retry_request(request).await
-            && self.get_verifier().get_chain().verify_next_header(&header).is_ok()
-        {
-            self.lock_signer_claims().proofs.insert(index, header.certificate.checkpoint);
+        let chain = self.export_chain().configurations.into_iter().rev();
+        let handovers = chain.filter(|it| it.change.dealings_digest.is_some());
+        let numbers =
+            Vec::from_iter(handovers.map(|it| it.change.number).chain([ConfigurationNumber(0)]));
+        self.lock_signer_claims().unanswered_indexes.insert(index);
+        for number in numbers {
+            let request = || async move {
+                let reply = self.servers[index].get_handover_proof(number).await;
+                self.lock_signer_claims().unanswered_indexes.remove(&index);
+                reply
+            };
+            let Some(Labelled { body: header, .. }) = self.retry_request(request).await else {
+                continue;
+            };
+            let chain = self.get_verifier().get_chain();
+            if chain.verify_next_header(&header).is_ok()
+                || chain.find_rollback(&header.certificate).is_some_and(|it| it.is_proven)
+            {
+                self.lock_signer_claims().proofs.insert(index, header.certificate.checkpoint);
+                return;
+            }
         }
     }
 

@@ -400,14 +400,22 @@ impl FederationClient {
                         checkpoint: None,
                     });
                 }
-                _ => return Err(error),
+                _ => {
+                    self.lock_signer_claims().record_failure(index);
+                    return Err(error);
+                }
             },
             Ok(reply) => reply,
         };
         let checkpoint = reply.body.checkpoint;
         let is_claim = {
             let chain = self.get_verifier().get_chain();
-            self.lock_signer_claims().record_reply(&chain, index, checkpoint)
+            self.lock_signer_claims().record_reply(
+                &chain,
+                index,
+                checkpoint,
+                reply.label.state == ServerState::Current,
+            )
         };
         let chain_wait = is_claim.then(|| CHAIN_WAIT_FACTOR * start_time.elapsed());
         self.record_server_certificate(server, &reply.body);

@@ -151,6 +151,44 @@ async fn one_member_outdates_retired_keys_although_its_chain_never_arrives() {
     join_all([create_founders(), create_founders().replace_keys(&[2])].map(check_client)).await;
 }
 
+/// Starts a server of `branch` that refuses its chain, and all requests for which `is_down` holds.
+fn start_server_without_chain(
+    branch: &Branch,
+    is_down: impl Fn() -> bool + Send + Sync + 'static,
+) -> LogServer {
+    LogServer::start_with(branch, move |branch, request| {
+        match is_down() || request.contains("configurations") {
+            true => build_error(ErrorCode::Overloaded, 1),
+            false => branch.build_reply(request, None),
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_member_proves_its_claim_although_the_client_has_imported_a_void_transition() {
+    let members = create_founders().start_epoch(1).replace_keys(&[1]).add_posts("new", 1);
+    let void = create_founders().add_posts("void", 2).replace_keys(&[0]).add_posts("void", 1);
+    let (outdated, member) =
+        (LogServer::start(&void, 0, None), start_server_without_chain(&members, || false));
+    assert!(!accepts_last_entry(&connect_client(&[&outdated.url, &member.url]), &void).await);
+}
+
+#[tokio::test]
+async fn a_claim_that_has_expired_during_an_outage_of_its_server_is_proven_after_that() {
+    let members = create_founders().start_epoch(1).replace_keys(&[1]).add_posts("new", 1);
+    let (void, is_back) =
+        (create_founders().add_posts("void", 1), Arc::new(AtomicBool::new(false)));
+    let (has_replied, has_returned) = (AtomicBool::new(false), is_back.clone());
+    let member = start_server_without_chain(&members, move || {
+        has_replied.swap(true, Relaxed) && !has_returned.load(Relaxed)
+    });
+    let mirror = start_isolated_server(&void);
+    let client = connect_client(&[&mirror.url, &member.url]);
+    assert!(accepts_last_entry(&client, &void).await, "no informed server answers");
+    is_back.store(true, Relaxed);
+    assert!(!accepts_last_entry(&client, &void).await);
+}
+
 #[tokio::test]
 async fn an_unproven_claim_does_not_block_a_lookup_on_a_server_that_is_not_current() {
     let founders = create_founders();
