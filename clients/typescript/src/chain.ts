@@ -49,6 +49,8 @@ export class ElementScanner {
 export class ChainFollower {
   /** If `f + 1` listed servers have left a transition without proof: its position, and one's certificate. */
   unprovenRollback?: { position: number; certificate: Certificate };
+  /** The number of transitions that have arrived. One that fails its verification ends its download. */
+  receivedCount = 0;
   /** The last unverified certificate of each server, by its URL. */
   private readonly serverCertificates = new Map<string, Certificate>();
   private maxVerifiedNumber = 0;
@@ -82,6 +84,7 @@ export class ChainFollower {
       if (transitions.length === 0 && !isLastPart) return;
       for (const { change } of transitions) requireCondition(change.number === ++number, "configuration_number", `expected the transition to configuration ${number}`);
       pendingTransitions = pendingTransitions.concat(transitions);
+      this.receivedCount += transitions.length;
       // Without `signal`, so that a long chain is not verified anew for each request.
       const error = pendingTransitions.length > 0 && (await timeSlicer.runSteps(this.importTransitions(pendingTransitions)));
       if (!error) pendingTransitions = [];

@@ -61,9 +61,9 @@ export class SignerClaims {
     this.interruptedUrls.add(url);
   }
 
-  /** Returns whether a server has a claim, even an expired one, and no other is `current`. */
-  hasUncontestedClaim(url: string): boolean {
-    return this.claimedDigests.has(url) && this.currentUrls.size === 0;
+  /** Returns whether the last reply of some server was `current`, with known signers. */
+  hasCurrentReply(): boolean {
+    return this.currentUrls.size > 0;
   }
 
   /** Records that the chain of a server lacks the signers of `checkpoint`. */

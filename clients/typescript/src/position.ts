@@ -186,7 +186,10 @@ export class PositionTracker {
     if (needsChain() && this.chainDownload) {
       const controller = new AbortController();
       const waitSignal = AbortSignal.any([signal, controller.signal]);
-      const wait = Promise.race([this.chainDownload, sleepFor(CHAIN_WAIT_FACTOR * (performance.now() - startTime), waitSignal)]);
+      const [{ receivedCount }, halfWaitMs] = [this.chainFollower, (CHAIN_WAIT_FACTOR * (performance.now() - startTime)) / 2];
+      // Only a download that delivers transitions gets the second half.
+      const timer = sleepFor(halfWaitMs, waitSignal).then(() => sleepFor(this.chainFollower.receivedCount > receivedCount ? halfWaitMs : 0, waitSignal));
+      const wait = Promise.race([this.chainDownload, timer]);
       if (await Promise.race([wait, this.signerClaims.canDelayDownload(url, waitSignal)])) await wait;
       controller.abort(null);
     }
@@ -307,7 +310,7 @@ export class PositionTracker {
     this.pollTime = Math.max(this.pollTime, startTime);
   }
 
-  /** Runs `request` for each of several servers until `isComplete` or the poll timeout. A server that has recently timed out gets only the hedge delay. */
+  /** Runs `request` for each of several servers until `isComplete` or the poll timeout. Beside a `current` server, it awaits one that has recently timed out only for the hedge delay. */
   private async askAllServers(request: (url: string, signal: AbortSignal) => Promise<void>, isComplete: () => boolean, callerSignal: AbortSignal): Promise<void> {
     const { urls } = this.servers;
     if (urls.length === 1) return;
@@ -315,10 +318,10 @@ export class PositionTracker {
     let chainWait: Promise<void> | undefined;
     const waitForChains = () => (chainWait ??= this.waitForChains(callerSignal).finally(() => (chainWait = undefined)));
     const askServer = async (url: string) => {
-      const [controller, isResponsive] = [createSharedController(), this.isResponsive(url) || this.signerClaims.hasUncontestedClaim(url)];
+      const [controller, isResponsive] = [createSharedController(), this.isResponsive(url)];
       const { signal } = controller;
       const lacksChain = () => !signal.aborted && this.signerClaims.hasOpenClaim(url);
-      void sleepFor(isResponsive ? POLL_TIMEOUT_MS : HEDGE_DELAY_MS, AbortSignal.any([signal, callerSignal])).then(async () => {
+      void sleepFor(POLL_TIMEOUT_MS, AbortSignal.any([signal, callerSignal])).then(async () => {
         while (lacksChain() && !callerSignal.aborted) await waitForChains();
         controller.abort(null);
       });
@@ -342,8 +345,15 @@ export class PositionTracker {
       controller.abort(null);
       if (isComplete()) completion.abort(null);
     };
+    const awaitServer = async (url: string) => {
+      if (this.isResponsive(url)) return askServer(url);
+      const controller = new AbortController();
+      const reply = askServer(url).finally(() => controller.abort(null));
+      await sleepFor(HEDGE_DELAY_MS, controller.signal);
+      if (!this.signerClaims.hasCurrentReply()) await reply;
+    };
     // The other requests continue, because a late reply still informs the next calls.
-    await Promise.race([Promise.all(urls.map(askServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
+    await Promise.race([Promise.all(urls.map(awaitServer)), new Promise((resolve) => completion.signal.addEventListener("abort", resolve))]);
     // An open wait lacks the later claims.
     await chainWait;
     await waitForChains();

@@ -133,6 +133,29 @@ test("up to f servers share one download of the chain, unless they cannot prove 
   }
 });
 
+test("a stalled first download of the chain holds the others for less than a slow one", TEST_OPTIONS, async (context) => {
+  const members = founders.activateChange([]).activateChange([0]).addPosts("new", 1);
+  /** Returns whether the honest server's download has waited for under 3.5 durations of its checkpoint request. */
+  const isWaitShort = async (sendsTransition: boolean) => {
+    let [replyTime, downloadTime] = [0, 0];
+    const stallChain: RequestListener = (request, response) => {
+      if (request.url === "/v1/checkpoint") serveBranch(members)(request, response);
+      else if (sendsTransition && request.url!.endsWith("configurations?after=0")) setTimeout(() => sendJson(response, 200, { ...members.getChain(), configurations: [members.transitions[0]] }), 3000);
+    };
+    const serveSlowly: RequestListener = (request, response) => {
+      if (request.url!.includes("configurations")) downloadTime ||= performance.now();
+      response.on("finish", () => (replyTime ||= performance.now()));
+      serveBranch(members, request.url === "/v1/checkpoint" ? 1500 : 0)(request, response);
+    };
+    const [client, startTime] = [await connectClient(context, [stallChain, serveSlowly]), performance.now()];
+    await client.fetchPosition();
+    return downloadTime - replyTime < 3.5 * (replyTime - startTime);
+  };
+  assert.ok(await isWaitShort(false));
+  const isShort = await isWaitShort(true);
+  assert.throws(() => assert.ok(isShort, "known issue fix-134: an honest server on a slow link sends the same"), /known issue fix-134/);
+});
+
 test("one server's replay of a voided change of most members does not stop a new client", TEST_OPTIONS, async (context) => {
   const client = await connectClient(context, [serveBranch(founders.activateChange(ALL_SIGNERS).addPosts("void", 3)), serveBranch(resumed, 100), serveBranch(resumed, 100)]);
   const position = await client.fetchPosition().catch(() => undefined);

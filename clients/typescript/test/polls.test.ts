@@ -160,6 +160,14 @@ test("a claim that has expired during an outage of its server is proven after th
   await assert.rejects(client.fetchEvent(outdatedEntry.id));
 });
 
+test("a distant member that has missed a poll outdates a void epoch in the next one", TEST_OPTIONS, async (context) => {
+  let member: RequestListener = () => undefined;
+  const client = await connectClient(context, [serveWithoutQuorum(outdated), (request, response) => member(request, response)]);
+  assert.ok(await client.fetchEvent(outdatedEntry.id), "no informed server answers");
+  member = serveBranch(founders.startEpoch(1).addPosts("new", 1), 1100);
+  await assert.rejects(client.fetchEvent(outdatedEntry.id));
+});
+
 test("one member of 0.4.0 outdates retired keys although its transition takes longer than a poll timeout", TEST_OPTIONS, async (context) => {
   const member = withholdProof(serveSlowChain(founders.activateChange(ALL_SIGNERS).addPosts("new", 1), false));
   const isAccepted = await acceptsLastEntry(context, outdated, [serveBranch(outdated), member]);

@@ -421,7 +421,16 @@ impl FederationClient {
         self.record_server_certificate(server, &reply.body);
         // All servers of a poll would send the same chain, so one download goes first.
         let download_guard = match chain_wait {
-            Some(wait) => timeout(wait, self.wait_for_download_lock(index)).await.ok().flatten(),
+            Some(wait) => {
+                let (number, mut lock) =
+                    (self.get_configuration_number(), pin!(self.wait_for_download_lock(index)));
+                let mut result = timeout(wait / 2, &mut lock).await;
+                // Only a download that delivers transitions gets the second half.
+                if result.is_err() && self.get_configuration_number() != number {
+                    result = timeout(wait / 2, lock).await;
+                }
+                result.ok().flatten()
+            }
             None => None,
         };
         let verify = || self.get_verifier().verify_certificate(&reply.body);

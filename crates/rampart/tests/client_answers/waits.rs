@@ -173,6 +173,28 @@ async fn up_to_f_servers_share_one_download_of_the_chain_unless_they_cannot_prov
     }
 }
 
+#[tokio::test]
+async fn a_stalled_first_download_of_the_chain_holds_the_others_for_less_than_a_slow_one() {
+    let members = Branch::new(Parameters::default()).replace_keys(&[0]).add_posts("new", 1);
+    let liar = LogServer::start_with(&members, |branch, request| {
+        thread::sleep(Duration::from_secs(if request.contains("checkpoint") { 0 } else { 60 }));
+        branch.build_reply(request, None)
+    });
+    let (sender, reply_times) = std::sync::mpsc::channel();
+    let member = LogServer::start_with(&members, move |branch, request| {
+        thread::sleep(Duration::from_millis(if request.contains("checkpoint") { 1500 } else { 0 }));
+        if !request.contains("handover") {
+            let _ = sender.send(Instant::now());
+        }
+        branch.build_reply(request, None)
+    });
+    let (client, start_time) = (members.connect(&[&liar, &member]), Instant::now());
+    client.fetch_current_position().await.unwrap();
+    let [checkpoint_time, chain_time] = [(); 2].map(|()| reply_times.recv().unwrap());
+    // The whole wait is four durations of the checkpoint request.
+    assert!(chain_time - checkpoint_time < (checkpoint_time - start_time).mul_f64(3.5));
+}
+
 #[test]
 fn tail_polls_once_before_its_first_entry() {
     let branch = Branch::new(Parameters::default());
