@@ -1,6 +1,6 @@
 //! The steps of a resume before `finish`. `docs/protocol.md` has the safety argument.
 
-use super::certificates::{collect_certificates, read_own_evidence};
+use super::certificates::{collect_certificates, has_halted, read_own_evidence};
 use super::chain::CHAIN_FILE_NAME;
 use super::conflicts::{KnownCertificate, OwnSignatures, PlanConflicts};
 use super::exports::{Exports, format_export_name};
@@ -91,6 +91,14 @@ impl<'a> ResumeMachine<'a> {
             &certificates,
             self.options.confirmed_epoch,
         )?;
+        // A home that keeps a transition of the discarded branch refuses the kept log.
+        let fork_advice = match has_halted(&participant, &*store)? {
+            true => {
+                "repeat step 3 of \"Resolve a fork\" in docs/guides/recover.md on the servers of \
+                 the other branch, with this server's configurations.json; otherwise "
+            }
+            false => "",
+        };
         let mut epoch_ends = participant.list_epoch_ends(&*store);
         let start =
             self.execute_commits(&participant, store, take(&mut own.replay.commits), epoch)?;
@@ -116,7 +124,7 @@ impl<'a> ResumeMachine<'a> {
         if !lagging.is_empty() {
             summary += &format!(
                 "; servers {lagging:?} must run until they have downloaded the log, and export \
-                 again (if they do not, run `rampart resume follow --epoch {log_epoch}{discard_option}` on all servers)"
+                 again (if they do not, {fork_advice}run `rampart resume follow --epoch {log_epoch}{discard_option}` on all servers)"
             );
         }
         if let later = present - ready - lagging

@@ -353,6 +353,7 @@ impl Diagnosis<'_> {
             self.add_cause(CauseCode::DuplicateProcess, message);
         }
         let (mut protocols, mut identities, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
+        let (own_epoch, mut later_count) = (self.handle.get_federation().epoch, 0);
         for peer in self.handle.list_peers() {
             let Some(mismatch) = peer.mismatch else { continue };
             let (index, member) = (peer.index, self.describe_member(peer.index));
@@ -365,6 +366,7 @@ impl Diagnosis<'_> {
                 }
                 PeerMismatch::Epoch(epoch) => {
                     epochs.push(format!("server {member} is in {epoch}"));
+                    later_count += usize::from(epoch > own_epoch);
                 }
                 PeerMismatch::Key => {
                     // The status is public, so it names no address.
@@ -378,8 +380,19 @@ impl Diagnosis<'_> {
             self.add_cause(CauseCode::PeerProtocolMismatch, message);
         }
         if !epochs.is_empty() {
-            let (epoch, peers) = (self.handle.get_federation().epoch, format_list(&epochs));
-            let message = format!("this server is in epoch {epoch}; {peers}; see docs/resume.md");
+            // Any other role follows the epoch by itself, and `f` peers can state a false one.
+            let needs_finish = self.handle.get_role() == Role::Member
+                && later_count > self.handle.get_configuration().get_committee().get_max_faulty();
+            let advice = match needs_finish {
+                true => {
+                    "stop this server and run `rampart resume finish` with the files of that \
+                     resume, also if it has voided the change that added this server; "
+                }
+                false => "",
+            };
+            let peers = format_list(&epochs);
+            let message =
+                format!("this server is in epoch {own_epoch}; {peers}; {advice}see docs/resume.md");
             self.add_cause(CauseCode::PeerEpochMismatch, message);
         }
         if !identities.is_empty() {

@@ -79,12 +79,12 @@ impl ChainExchange {
         Ok(self.get_chain()?.get_latest_configuration().number)
     }
 
-    /// Runs the exchange with the holder of `peer_key`.
+    /// Runs the exchange with the holder of `peer_key`, and returns the epoch that it has stated.
     pub async fn exchange_transitions(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         peer_key: &IdentityKey,
-    ) -> io::Result<()> {
+    ) -> io::Result<Epoch> {
         let chain = self.get_chain()?;
         let (epoch, number) = (self.federation.epoch, chain.get_latest_configuration().number);
         write_record(stream, &ChainEnd { epoch, number }).await?;
@@ -99,7 +99,7 @@ impl ChainExchange {
                 self.send_transition(stream, &chain, transition).await?;
             }
         }
-        Ok(())
+        Ok(peer_end.epoch)
     }
 
     /// Counts a dial of `peer` that has reached `key`, and returns the number of the transition

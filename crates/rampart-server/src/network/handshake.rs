@@ -182,8 +182,13 @@ impl Identity {
         let Some((own_hello, protocol_version, hello)) =
             self.exchange_hellos(&mut stream, peer).await?
         else {
-            self.chain_exchange.exchange_transitions(&mut stream, &identity_key).await?;
-            return Err(io::Error::other("the peer does not know this server's key").into());
+            let epoch =
+                self.chain_exchange.exchange_transitions(&mut stream, &identity_key).await?;
+            // The resume may have voided the transition that names this server's key.
+            return Err(match epoch > self.federation.epoch {
+                true => HandshakeError::Epoch { peer, epoch },
+                false => io::Error::other("the peer does not know this server's key").into(),
+            });
         };
         let (socket, tls) = match stream {
             TlsStream::Client(stream) => {
@@ -232,7 +237,7 @@ impl Identity {
             }
             match dialled_peer.and_then(|it| self.chain_exchange.select_compared_number(it, key)) {
                 Some(number) => self.chain_exchange.compare_transition(stream, number).await,
-                None => self.chain_exchange.exchange_transitions(stream, key).await,
+                None => self.chain_exchange.exchange_transitions(stream, key).await.map(drop),
             }
         };
         if let Err(error) = exchange.await {

@@ -22,7 +22,7 @@ pub struct Status {
     pub server_index: Option<ServerIndex>,
     /// Equals `member_count`.
     pub server_count: usize,
-    /// The size of the active configuration.
+    /// The size of the newest known configuration, which can be later than `configuration_number`.
     #[serde(default)]
     pub member_count: usize,
     /// The configuration whose DAG the server runs. `round` restarts when it changes.

@@ -2,6 +2,7 @@
 
 mod evidence;
 mod federation;
+mod fork_resolution;
 mod forks;
 mod keys;
 #[allow(dead_code)]

@@ -201,6 +201,24 @@ fn a_resume_voids_an_addition_that_only_the_homes_know() {
 }
 
 #[test]
+fn a_joiner_whose_addition_is_void_asks_for_finish_and_is_added_again() {
+    let mut federation = start_federation(5);
+    let position = lose_change(&mut federation, &[4], &format_additions(&[4]));
+    resume_first_log(&mut federation, position);
+    // The members do not know the joiner's key, so only a chain exchange tells it their epoch.
+    federation.start_server(4);
+    federation.wait_for_cause(4, "peer_epoch_mismatch");
+    federation.wait_for_cause(4, "run `rampart resume finish");
+    federation.kill(4);
+    assert_eq!(federation.get_home(4).read_chain().unwrap().len(), 1);
+    force_step(&federation, 4, "finish").expect_success();
+    federation.start_server(4);
+    federation.wait_for_cause(4, "joining");
+    federation.pass_proposal(&[0, 1, 2], &format_additions(&[4]));
+    federation.wait_for_members(&[0, 1, 2, 3, 4], 1);
+}
+
+#[test]
 fn a_resume_voids_an_addition_that_only_the_homes_know_after_a_rotation() {
     let mut federation = start_federation(5);
     federation.rotate_keys(&[1]);
