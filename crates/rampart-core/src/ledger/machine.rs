@@ -61,6 +61,8 @@ pub struct Ledger {
     history: History,
     effects: Effects,
     is_halted: bool,
+    /// Whether the log was empty at the start, and has neither reached a target nor executed a commit.
+    is_first_download: bool,
     download_progress_at: Option<Timestamp>,
     chain_confirmed_at: Option<Timestamp>,
     next_status_at: Timestamp,
@@ -118,6 +120,7 @@ impl Ledger {
             history: History::new(&context, &config, &log, (member_id, source_seed)),
             resealer: Resealer::new(&context, member_id, log.store.get_history_stores()),
             sealer: Sealer::new(&context, member_id, log.store.get_history_stores()),
+            is_first_download: log.get_head().log_size.0 == 0,
             log,
             current_day,
             day_shares: DayShares::new(context.clone(), config.request_timeout, day),
@@ -449,7 +452,12 @@ impl Ledger {
         }
         // The disk writes the blocks of earlier polls while this one appends.
         log.start_sync(effects);
-        self.evidence.pruned.add_replaced_head(log)?;
+        self.is_first_download &= log.get_head().log_size.0 == 0
+            || (self.catch_up.has_target() && log.executed_commits.is_empty());
+        // The first chunks of an empty server are its peers' entries, and no branch of its own.
+        if !self.is_first_download {
+            self.evidence.pruned.add_replaced_head(log)?;
+        }
         self.catch_up.advance_log(log, self.chain.get_chain(), sources, effects)?;
         log.reattach_blocks()?;
         log.start_sync(effects);

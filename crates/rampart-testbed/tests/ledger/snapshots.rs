@@ -674,3 +674,30 @@ fn a_snapshot_does_not_replace_executed_commits_that_have_overtaken_it() {
     assert_eq!(federation.commit(&federation.create_votes(5)).len(), 5);
     assert_eq!(federation.read_log(JOINER), federation.read_log(0));
 }
+
+#[test]
+fn a_snapshot_leaves_no_head_to_compare_if_it_replaces_only_the_first_download() {
+    for is_restarted in [false, true] {
+        let mut federation = TestFederation::start(4, 3);
+        federation.seal_segments(18);
+        federation.drop_requests(|request| match request {
+            DataRequest::Entries(range) => range.first > Position(110),
+            _ => matches!(request, DataRequest::Manifest(_)),
+        });
+        federation.network.start(JOINER);
+        federation.set_target(JOINER);
+        federation.network.run_until(|network| get_stored_index(network, JOINER) > 0);
+        if is_restarted {
+            federation.network.restart(JOINER);
+        }
+        federation.drop_requests(|request| match request {
+            DataRequest::Entries(range) => range.first < Position(1000),
+            _ => matches!(request, DataRequest::StripeTable { .. }),
+        });
+        federation.wait_for_joiner();
+        let log = federation.get_joiner_log();
+        assert!(log.get_first_position() > Position(1));
+        let record = log.read_day_record(rampart_core::ledger::DayRecordKey::PrunedCertificates);
+        assert_eq!(record.unwrap().is_some(), is_restarted);
+    }
+}
