@@ -53,9 +53,9 @@ A model ran these with the default options, and one process for each seed. A bui
 | `d5009046` | 910003000 | 490 | 1 |
 | `a4cda5cb` with the [cache](simulator-throughput.md#a-cache-of-pure-functions) | 910010000, 910020000 | 2,589 | 0 |
 | `2b4493d0` | 910030000, 910040000 | 3,917 | 3 |
-| `f25a84ce` | 910050000 | 530 | 0 |
+| `f25a84ce` | 910050000 | 1,838 | 2 |
 
-All four failures are timeouts of the checks on the disks, while commits continue. None is fixed.
+All six failures are timeouts of the checks on the disks, while commits continue. None is fixed.
 
 | Seed | Result | Cause |
 |---|---|---|
@@ -63,6 +63,11 @@ All four failures are timeouts of the checks on the disks, while commits continu
 | 910040551 | An erased body in `wal-0` | [erase-04](bugs/erase-04-liar-repeats-an-erased-event.md), by a liar with `replay`. It converges once that liar stops |
 | 910040978 | The seals end just before the timeout, and a read of a pruned entry misses it | [seed-07](bugs/seed-07-seal-records-in-a-small-replay-window.md), with a `replay_window` of 60 |
 | 910041195 | 174 segments sealed, one in 27 rounds | seed-07. With later expiry positions it seals 547, and still fails at the rate of seed-08 |
+| 910050588 | 139 segments sealed | seed-08. It converges with `--allow-known-issues` |
+| 910050637 | An erased body in the write-ahead log, also with `--allow-known-issues` | Probably erase-04. A liar with `future-vertices` keeps its unordered batches pinned for 200 s and proposes them again, so its peers store them from their pins. The option looks only for a liar that sends the bytes. The batch's contents were not checked |
+
+Seed 7730001 of `--servers 4 --resumes` and seed 77410023 of `--servers 7 --pruning --orders --member-changes` also fail with that option, at `f25a84ce`. Both keep sealing, once in about 22 and 44 rounds.
+They have version 8, a `replay_window` of 100 and 60, and a flooding liar, which is the pattern of seed-07. No control was run.
 
 **Slow seeds.** The seeds from 77410000 with `--servers 4 --pruning --orders --resumes --member-changes` were suspected of a busy loop. Of 100, 97 pass, in 9 s on average for the first 60.
 Those options keep protocol version 8, so a run lasts for thousands of rounds until its backlog is sealed. The other three show seed-08, and converge with `--allow-known-issues`.
