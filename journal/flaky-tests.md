@@ -81,6 +81,9 @@ Among 7 servers a round can have the two liars' batches and one honest one, so o
 
 ## What remains
 
+`partial-batches.toml`, `slow-link-memory.toml` and `frozen-server-memory.toml` all failed when they ran at once on the same three cores, in a development build. The first two refused 1.5 and 7% of their events, and the third had 62 over 5 s.
+Alone on those cores each passed, with a p99 of 1.3 s at most. That is one run each. Their limits on latency and refusals need cores that no other test uses.
+
 `a_pruned_segment_in_shard_stores_stays_readable_after_a_resume_has_voided_its_order` has failed once for an unknown cause. It passed 4 of 4 runs beside two busy loops on two cores.
 
 Pauses of up to 2 s broke `nearby_peers_get_a_vertex` in 4 of 60 runs. A vertex waits at most 750 ms for its batch there.
