@@ -79,10 +79,17 @@ fn a_throttled_chain_runs_at_a_quarter_of_its_schedule_and_then_catches_up() {
     federation.send_request(2, LedgerRequest::SetChainThrottled(false));
     let duration = federation.finish_day();
     assert!(duration < DAY_DURATION / 4, "{duration:?}");
+}
 
+#[test]
+#[should_panic(expected = "known issue fix-122")]
+fn a_day_that_needs_a_throttled_chain_keeps_its_length() {
+    let mut federation = TestFederation::start(4, 3);
+    federation.finish_day();
     federation.send_request(2, LedgerRequest::SetChainThrottled(true));
     let duration = federation.finish_day();
-    assert!((DAY_DURATION * 3..DAY_DURATION * 33 / 10).contains(&duration), "{duration:?}");
+    assert!(duration < DAY_DURATION * 33 / 10, "regression of fix-122: {duration:?}");
+    assert!(duration < DAY_DURATION + TOLERANCE, "known issue fix-122: {duration:?}");
 }
 
 #[test]
