@@ -27,10 +27,12 @@ export class SignerClaims {
   private readonly otherReplies = new Map<string, number>();
   /** Those of `otherReplies` that were `current`. */
   private readonly currentUrls = new Set<string>();
-  /** The servers that have had a failed request for a checkpoint since their last reply. */
+  /** The servers that have had a failed request for a checkpoint since their claims were last reopened. */
   private readonly interruptedUrls = new Set<string>();
   /** The servers for which no request for a proof has ended since their last wait began. */
   private readonly unansweredUrls = new Set<string>();
+  /** The last reopening of a claim. A wait that has missed its expiry starts again. */
+  private reopenTime = -Infinity;
   /** For each server for whose claim a poll has timed out, the progress of the chain at that time. */
   private readonly expiryProgress = new Map<string, string>();
   /** For each server that has proven a claim, the verified final checkpoint of that transition. */
@@ -49,8 +51,10 @@ export class SignerClaims {
   recordReply(url: string, { committee_digest: digest, commit_index: commitIndex }: Checkpoint, isCurrent: boolean): void {
     for (const map of [this.claimedDigests, this.otherReplies, this.currentUrls]) map.delete(url);
     // An outage may have let the claim expire. Beside a `current` server, a liar could so delay every poll.
-    const hadOutage = this.interruptedUrls.delete(url) || this.unansweredUrls.has(url);
-    if (hadOutage && this.currentUrls.size === 0) this.expiryProgress.delete(url);
+    if (this.currentUrls.size === 0 && this.expiryProgress.has(url) && (this.interruptedUrls.delete(url) || this.unansweredUrls.has(url))) {
+      this.expiryProgress.delete(url);
+      this.reopenTime = performance.now();
+    }
     if (isCurrent && this.federation.hasCommittee(digest)) this.currentUrls.add(url);
     if (this.federation.hasCommittee(digest)) this.otherReplies.set(url, commitIndex);
     else if (this.refutedDigests.get(url) !== digest) this.claimedDigests.set(url, digest);
@@ -94,6 +98,7 @@ export class SignerClaims {
     let [progress, progressTime, queriedDigest] = [chainFollower.getProgress(), performance.now(), ""];
     while (!callerSignal.aborted && urls.some((url) => this.hasOpenClaim(url))) {
       if (progress !== chainFollower.getProgress()) [progress, progressTime] = [chainFollower.getProgress(), performance.now()];
+      if (this.reopenTime > progressTime) [progressTime, queriedDigest] = [performance.now(), ""];
       const { committeeDigest } = federation.findConfiguration();
       // Each committee needs its own proofs, which would slow down a chain that keeps arriving.
       const isDue = performance.now() - progressTime >= HEDGE_DELAY_MS || (queriedDigest === "" && !this.hasCredibleClaims());

@@ -27,10 +27,12 @@ pub(crate) struct SignerClaims {
     other_replies: HashMap<usize, Checkpoint>,
     /// Those of `other_replies` that were `current`.
     current_indexes: BTreeSet<usize>,
-    /// The servers that have had a failed request for a checkpoint since their last reply.
+    /// The servers that have had a failed request for a checkpoint since their claims were last reopened.
     interrupted_indexes: BTreeSet<usize>,
     /// The servers for which no request for a proof has ended since their last wait began.
     unanswered_indexes: BTreeSet<usize>,
+    /// The last reopening of a claim. A wait that has missed its expiry starts again.
+    reopen_time: Option<Instant>,
     /// For each server that has proven a claim, the verified final checkpoint of that transition.
     proofs: HashMap<usize, Checkpoint>,
     /// The latest of `proofs` whose transition no server had delivered when its claim expired.
@@ -75,10 +77,13 @@ impl SignerClaims {
         self.other_replies.remove(&server_index);
         self.current_indexes.remove(&server_index);
         // An outage may have let the claim expire. Beside a `current` server, a liar could so delay every poll.
-        let had_outage = self.interrupted_indexes.remove(&server_index)
-            || self.unanswered_indexes.contains(&server_index);
-        if had_outage && self.current_indexes.is_empty() {
+        if self.current_indexes.is_empty()
+            && self.expired_indexes.contains(&server_index)
+            && (self.interrupted_indexes.remove(&server_index)
+                || self.unanswered_indexes.contains(&server_index))
+        {
             self.expired_indexes.remove(&server_index);
+            self.reopen_time = Some(Instant::now());
         }
         if has_committee(chain, &digest) {
             self.other_replies.insert(server_index, checkpoint);
@@ -205,6 +210,9 @@ impl FederationClient {
             (self.get_configuration_number(), Instant::now());
         let (mut requests, mut queried_digest) = (FuturesUnordered::new(), None);
         while !self.list_open_claims().is_disjoint(indexes) {
+            if self.lock_signer_claims().reopen_time > Some(progress_time) {
+                (progress_time, queried_digest) = (Instant::now(), None);
+            }
             let number = self.get_configuration_number();
             if std::mem::replace(&mut known_number, number) != number {
                 progress_time = Instant::now();
