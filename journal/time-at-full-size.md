@@ -149,3 +149,7 @@ Four servers shared a host, and the busy loops took 55% and 40%. Other tenants t
 The kept limit of 0.5 s equals the third row at this size, and spares the days of federations with short rounds. `a85bc54b` collapsed here and not in the fourth question, so the chain is not the only cause, and two runs rank little.
 **The collapse is a cliff:** once the median passes 5 s, each event is retried at up to `f` servers, and the slow server's API takes the time that its rounds lack. None of the four throttled runs reached it.
 The p99 of those belongs to the 3 s after the crash (release-01).
+
+## Sixth question
+
+What does the release's code do at 400 servers: for three minutes without faults, with 133 crashed, under the worst attack, and through a power loss of all hosts? It alternates with 0.4.0 on 200 hosts of 6 vCPUs.
