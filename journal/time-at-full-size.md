@@ -153,3 +153,24 @@ The p99 of those belongs to the 3 s after the crash (release-01).
 ## Sixth question
 
 What does the release's code do at 400 servers: for three minutes without faults, with 133 crashed, under the worst attack, and through a power loss of all hosts? It alternates with 0.4.0 on 200 hosts of 6 vCPUs.
+
+The code is `a4d7923e`, and all runs have one seed. The median host lost under 1% of its CPU time, and the worst 38 to 40%. Each row is one run, in this order. Crashes count from 3 s before the fault, and floods over all 30 s.
+
+| Run | Code | Receipt | And 90% of the servers | The last | Refused | Rounds/s |
+|---|---|---|---|---|---|---|
+| 133 crash | 0.5.0 | 2.08 / 2.98 | 2.12 / 2.99 | 2.18 / 3.02 | 0 | 4.1 |
+| | 0.4.0 | 1.93 / 2.92 | 1.97 / 2.94 | 2.02 / 2.99 | 0.12% | 4.1 |
+| 133 crash, slow | 0.5.0 | 12.3 / 17.0 | 12.4 / 18.0 | 20.1 / infinite | 30%, and 22% unknown | 1.9 |
+| | 0.4.0 | 1.3 / 22.7 | 1.3 / infinite | Infinite | 59%, and 28% unknown | 1.2 |
+| `flood,flood-forwards,bad-shares` | 0.5.0 | | | 4.01 / 6.17 | 0 | 2.2 |
+| | 0.4.0 | | | 4.13 / 5.49 | 0.7% | 2.1 |
+| `reveal-to-one`, slow, the last 21 s | 0.5.0 | 2.54 / 3.29 | 2.58 / 3.32 | 2.83 / 3.61 | 0 | 3.0 |
+| No fault, 180 s | 0.5.0 | 1.26 / 1.66 | 1.32 / 1.71 | 1.50 / 2.06 | 1 event | 5.0 |
+
+In the first 10 s of the crash runs, the p99 to the last server was 2.01 s against 1.88 s for 0.4.0, and 3.83 against 4.34 beside the slow hosts.
+After a power loss of all hosts, 267 servers were `current` within 18 s, and all 649,061 receipts held. Only the two slow crashes failed checks: 266 and 268, of servers that were behind or unreachable when the script ended the run.
+
+**The throttled chain does not make a crash safe beside a host with a third of its CPU time.** The chain took 0.03 to 0.06 core there. The rounds paused for 2 to 3 s at the crash, the median passed 5 s, and retries then took 0.1 to 0.4 core of the slow server.
+The third question's 4.25 s beside such a host was one run, and five later ones of three builds all missed 5 s. What stands in the way is that pause, and that a server which every quorum needs still verifies each retry. Neither was changed.
+
+On 16 processes, `batch-for-quorum,delay-acks` had a p99 of 4.3 and 4.9 s at `d5009046`, and 4.7 and 5.3 s at `a85bc54b`, alternately. So a regression that was suspected between them did not show.

@@ -63,6 +63,7 @@ export class SignerClaims {
   /** Records that a request for the checkpoint of a server has failed. */
   recordFailure(url: string): void {
     this.interruptedUrls.add(url);
+    this.currentUrls.delete(url);
   }
 
   /** Returns whether the last reply of some server was `current`, with known signers. */

@@ -160,6 +160,22 @@ test("a claim that has expired during an outage of its server is proven after th
   await assert.rejects(client.fetchEvent(outdatedEntry.id));
 });
 
+test("a server that has become unreachable does not count as current", TEST_OPTIONS, async (context) => {
+  const member = refuseChain(founders.startEpoch(1).activateChange([1]).addPosts("new", 1));
+  let [lostRequestCount, requestCount, isBack] = [0, 0, false];
+  const client = await connectClient(context, [
+    serveWithoutQuorum(outdated),
+    (request, response) => (requestCount++ === 0 || isBack ? member(request, response) : response.destroy()),
+    (request, response) => (lostRequestCount++ === 0 ? serveBranch(outdated)(request, response) : response.destroy()),
+  ]);
+  assert.ok(await client.fetchEvent(outdatedEntry.id), "no informed server answers");
+  await sleep(MAX_POLL_AGE_MS);
+  assert.ok(await client.fetchEvent(outdatedEntry.id), "the current server is lost");
+  isBack = true;
+  await sleep(MAX_POLL_AGE_MS);
+  await assert.rejects(client.fetchEvent(outdatedEntry.id));
+});
+
 test("a distant member that has missed a poll outdates a void epoch in the next one", TEST_OPTIONS, async (context) => {
   let member: RequestListener = () => undefined;
   const client = await connectClient(context, [serveWithoutQuorum(outdated), (request, response) => member(request, response)]);

@@ -97,6 +97,7 @@ impl SignerClaims {
     /// Records that a request for the checkpoint of a server has failed.
     pub fn record_failure(&mut self, server_index: usize) {
         self.interrupted_indexes.insert(server_index);
+        self.current_indexes.remove(&server_index);
     }
 
     /// Records that the chain of a server lacks the signers of `digest`.
