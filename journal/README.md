@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a request at a public server](public-server.md)
 - [The flood bounds at 400 servers](floods-at-400-servers.md), and [what floods cost there](request-floods.md)
 - [Where the time goes at full size](time-at-full-size.md)
+- [The check of release 0.5.0](release-check-0.5.0.md)
 - [Reno only for lossy connections](congestion-control.md)
 - [The speed of the clients beside frozen servers and on slow links](client-speed.md)
 - [Shards reach their store through data/, and an export is one object a segment](stores.md)
