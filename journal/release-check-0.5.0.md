@@ -5,6 +5,7 @@ All of it ran on `a4d7923e`, on a busy machine. Later commits change only the cl
 | Check | Result |
 |---|---|
 | 50 new schedules of the history checker, with no tolerated violation | 49 passed. In the other, the harness restarted honest members beside a banned liar, which is more than `f` faults. Its one other episode was a key rotation among servers of 0.4.0 |
+| 20,000 new seeds, from 920000000 | 19,992 passed. Seven show the backlog of seals of [seed-08](bugs/seed-08-one-seal-for-each-commit.md), and one found [seed-14](bugs/seed-14-peers-prune-a-slow-download.md) |
 | The 71 reproductions of the bugs of 0.4.0 | 64 passed; see below |
 | A rolling upgrade of seven pruning servers from 0.4.0, with `replay_window=36000` | One run, with no refused or unknown event |
 | The demo, in a fresh clone | Passed |
